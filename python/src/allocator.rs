@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
+use crate::lock::Mutex;
 
 const MIN_BLOCK_BYTES: usize = 512 << 10;
 const MAX_CACHED_BYTES: usize = 128 << 20;

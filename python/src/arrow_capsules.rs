@@ -9,7 +9,6 @@ use arrow::{
     ffi::{FFI_ArrowArray, FFI_ArrowSchema},
 };
 use foldhash::fast::FixedState;
-use parking_lot::Mutex;
 use pennon_client::FetchedRows;
 use pennon_core::{Result, error};
 use pyo3::{
@@ -18,7 +17,7 @@ use pyo3::{
     types::{PyCapsule, PyList},
 };
 
-use crate::{call::convert_error, flat_export::export_flat_batch};
+use crate::{call::convert_error, flat_export::export_flat_batch, lock::Mutex};
 
 pub type Capsule<'py> = Bound<'py, PyCapsule>;
 

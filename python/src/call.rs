@@ -3,7 +3,6 @@
 use std::{panic::AssertUnwindSafe, thread, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use parking_lot::Mutex;
 use pennon_client::MAX_INLINE_BYTES;
 use pennon_core::{Error, Result, error};
 use pyo3::{
@@ -14,7 +13,7 @@ use pyo3::{
 };
 use tokio::{sync::oneshot, time::timeout};
 
-use crate::{completion::CompletionQueue, executor::Executor, wake_queue::Waiter};
+use crate::{completion::CompletionQueue, executor::Executor, lock::Mutex, wake_queue::Waiter};
 
 pyo3::import_exception!(pennon._errors, ForkError);
 

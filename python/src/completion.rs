@@ -8,10 +8,13 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use parking_lot::{Mutex, MutexGuard};
 use pyo3::prelude::*;
 
-use crate::{call::Outcome, executor::Executor};
+use crate::{
+    call::Outcome,
+    executor::Executor,
+    lock::{Mutex, MutexGuard},
+};
 
 #[derive(Default)]
 struct Completions {

@@ -10,20 +10,24 @@ use std::{
     future::poll_fn,
     io,
     os::fd::{AsRawFd, BorrowedFd, RawFd},
+    sync::{Condvar, PoisonError},
     task::{Poll, Waker},
     thread,
     time::Duration,
 };
 
 use mio::{Events, Interest, Registry, Token, unix::SourceFd};
-use parking_lot::{Condvar, Mutex, MutexGuard};
 use pyo3::prelude::*;
 use tokio::{
     runtime::{Builder, Runtime},
     sync::Notify,
 };
 
-use crate::{allocator::run_block_cleanup, wake_queue::WakeQueue};
+use crate::{
+    allocator::run_block_cleanup,
+    lock::{Mutex, MutexGuard},
+    wake_queue::WakeQueue,
+};
 
 const BACKGROUND_INTERVAL: Duration = Duration::from_millis(50);
 const BACKGROUND_DURATION: Duration = Duration::from_millis(1);
@@ -131,7 +135,9 @@ impl Executor {
             let mut state = self.state.lock();
             if state.has_driver || state.background_call_count == 0 {
                 state.has_run = false;
-                let result = self.background_condition.wait_for(&mut state, BACKGROUND_INTERVAL);
+                let wait = self.background_condition.wait_timeout(state, BACKGROUND_INTERVAL);
+                let result;
+                (state, result) = wait.unwrap_or_else(PoisonError::into_inner);
                 if !result.timed_out() || state.has_run {
                     continue;
                 }

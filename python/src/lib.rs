@@ -13,6 +13,7 @@ mod conversion;
 mod encoding;
 mod executor;
 mod flat_export;
+mod lock;
 mod search;
 mod table;
 mod wake_queue;

@@ -1,6 +1,5 @@
 //! Tables, snapshots and leases.
 
-use parking_lot::Mutex;
 use pennon_client::{
     FetchedRows, MAX_INLINE_BYTES, RowSelector, WriteOperation, run_as_task, run_computation,
 };
@@ -16,6 +15,7 @@ use crate::{
     conversion::{TickKeys, convert_plain_keys, get_tick_keys, import_row_selector},
     encoding::EncodedRows,
     executor::Executor,
+    lock::Mutex,
 };
 
 fn parse_transaction_id(text: &str) -> PyResult<TransactionId> {

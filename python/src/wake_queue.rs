@@ -7,10 +7,13 @@
 use std::{collections::VecDeque, thread::Thread, time::Duration};
 
 use futures::future::BoxFuture;
-use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::oneshot, time::sleep};
 
-use crate::{call::Outcome, executor::Executor};
+use crate::{
+    call::Outcome,
+    executor::Executor,
+    lock::{Mutex, MutexGuard},
+};
 
 /// If no turn ends for this long, as when another thread keeps the GIL, all queued threads are woken.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1);
