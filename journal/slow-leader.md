@@ -38,7 +38,7 @@ On real processes, with a load average of 160 on 32 cores and a fetch p99 of ove
 A later run had the machine to itself, but was disturbed by 1.4 stolen cores, and its binary was built at `opt-level=1`. With 1,200 tables and 3,500 fetches a second,
 the leader gave way 0.58 s (30 ms) and 0.79 s (80 ms) after the start of its event. In those transfers and one on SIGTERM, no node led for 6, 3 and 6 ms.
 
-On the idle benchmark machine, one run of `slow-nodes` on d53cd7a3 had 1 degraded second for each slow leader, and no other election than its events called for.
+On an idle machine, one run of `slow-nodes` on d53cd7a3 had 1 degraded second for each slow leader, and no other election than its events called for.
 
 ## Packet loss
 

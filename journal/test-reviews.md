@@ -135,17 +135,36 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | 37f4610 to 1a14dcab | a model | Five are weaker: see [the checks](checks-after-fixes.md) |
 | 1a14dcab: `released_client_reads_and_must_upgrade_to_write`, and the unit tests of old layouts in `pennon-core` | its author | Removed, since earlier clients are refused and the layouts have moved. The release fixtures cover the layouts, and a test the refusal |
 | `restore_repeats_name_epoch`, the plan assertion of `test_indexer.py`, and `removed-voter-reads` | a model | The first two are [weaker](checks-of-failover.md#reviews-of-changed-tests), and the third is as strict |
-| `test_sentence_example_finds_relevant_sentences` | its author | As strict. The example now needs an indexer, and its second list is a search, not a take |
-| The case `query` of `test_rest.py`'s errors | its author | As strict. `query` is now served, so the case calls `update`, which still needs a query engine |
 | `commit_across_version_gap_exhausts_client`, `rounds_wait_only_for_the_interval_and_count_concurrent_callers` | their authors | Rewritten, and not reviewed by another model |
-| `lost_first_versions_are_reused`, `repack_plan_of_lost_first_versions_lands`, `recovery_skips_lost_versions` | their author | A registration with commits can no longer be lost, so the first two do not repeat it, and keep their expected rows. The third requires the exact step of a million, not one over 10^9 |
-| `restore_repeats_name_epoch`, `held_delete_outlives_repeated_deregistration` | their author | The first now requires the refusal and compares the epochs. The second allows its repeat 200 s, as it did the first call |
-| `lookup_reads_few_records_however_many_runs_the_table_has`, `keys_that_were_written_together_are_found_without_the_directories` | their editor | They load 60 runs instead of 64, since directories now merge into one at 60. The limits are the same. Not reviewed by another model |
-| The scenario `zone-faults` | its author | 2 of 30 seeds missed its bound of 2 s: they killed a zone while the previous one's voters still waited out an append that the cut had dropped. The next fault now follows their catching up, which must take under 5 s. Not reviewed by another model |
-| `leader_limits_busy_nodes_and_does_not_space_light_load`, and the transport's tests | their author | The first follows the new limit on the interval, with an exact range for each case. The others now serve on an executor; the test of moves covers both kinds of server |
-| `test_old_versions_and_a_restart_rebuild_no_keys` | its editor | A restart may now load the 11 keys of the two small commits, and still none of the table's others. Not reviewed by another model |
-| `call_to_a_silent_peer_does_not_wait_for_its_timeout` | its editor | `probe_during` is gone. Its last phase now requires that the next peer answers while the call to the silent one never ends. Not reviewed by another model |
-| `conditional_delete_spares_contents_that_replaced_those_it_read` | its author | Each attempt now reads the object again, so the test replaces it after a failed DELETE. `test_late_delete_of_a_failed_deregistration_removes_no_tag` covers `If-Match` |
-| `concurrent_copies_bring_every_cached_extent_although_their_estimates_are_too_low` | its author | It failed once at a load average of 90, when the source missed a ping. It now repeats a copy after that error alone, as the warmer does, and compares the same extents. Not reviewed by another model |
-| `backlog_that_drains_after_a_stall_is_no_congestion`, `pause_grows_with_the_busy_share_and_is_bounded` | their editor | The first keeps its stalls, and adds one. Congestion no longer ends after three short passes, so those two assertions became `limit_falls_to_the_target_and_lasts_until_passes_stay_short`. `thread_refuses_only_after_several_long_passes_and_until_its_pass_ends` now uses CPU time in its passes, and requires no refusal before that. The second went with its mechanism, and `copy_pacer.rs` tests the new one. Not reviewed by another model |
-| `restarted_voter_waits_for_a_missing_peer_until_the_operator_overrides` | its author | It stopped the voter cleanly, which now lets it rejoin. It deletes the record of that shutdown, and keeps every assertion. Not reviewed by another model |
+| 3ec456d5 to 553c9389 | a model | See the next section |
+| d583c9af: the benchmark's checker | a model | As strict. It keeps its history longer, and no rule has changed |
+
+## 3ec456d5 to 553c9389
+
+A model that wrote none of these changes reviewed them by reading. No mutation was run.
+
+| Test | Verdict |
+|---|---|
+| `conditional_delete_spares_contents_that_replaced_those_it_read` | Weaker: each attempt reads the object again, so it passes without `If-Match`. `test_late_delete_is_conditional_on_the_contents_that_were_read` now requires the store's 412 |
+| `repack_plan_of_lost_first_versions_lands` | Weaker: both tables now survive with a gap, so no test reached the refusal of `may_repeat_versions`. A third table now requires it. That of a read-only registration has no test |
+| `leader_limits_busy_nodes_and_does_not_space_light_load` | Weaker, as the new limit on the interval requires. 100 busy nodes may send 75,000 barriers a second, not 18,000. Two of its three loads were replaced |
+| `thread_refuses_only_after_several_long_passes_and_until_its_pass_ends`, `backlog_that_drains_after_a_stall_is_no_congestion` | Weaker, as the new rule requires. A long pass must also use CPU time, and congestion ends after 210 short passes, not 3. The stalls are stricter |
+| `test_old_versions_and_a_restart_rebuild_no_keys` | Weaker, as the residency of small fragments requires: a restart may load 11 keys, not 0 |
+| `scattered_edit_of_a_run_takes_one_cache_line_and_its_location` | Weaker, as the new layout requires: 80 bytes, not 64. A new test bounds many edits |
+| `lookup_reads_few_records_however_many_runs_the_table_has`, `keys_that_were_written_together_are_found_without_the_directories` | The same limits, for 60 runs instead of 64. Both counts are just after a merge. The first no longer looks up the first absent key |
+| `recovery_passes_the_numbers_of_lost_recoveries` | Narrower: one lost recovery with commits, not a chain of three, which the archive's bound now excludes |
+| `fileless_commit_across_expired_gap_exhausts_client` | Narrower: it passes because the gap is 10^6. An archive of format 5 still gets 10^12, and no case has that bug |
+| `lost_first_versions_are_reused` | Narrower: the registration survives, so it is not repeated. The expected rows are the same |
+| `held_delete_outlives_repeated_deregistration` | Now required to pass. Its repeat has a timeout of 200 s, not 120 |
+| The simulation's `read_latest` | Narrower: it passes the table's barrier, as a fetch does. Writes use the whole barrier, whose wait for deltas only the catalog's tests check |
+| The transport's tests | Narrower: they serve on executors. Of `serve`, which the catalog uses, they keep only the test of moves |
+| `pause_grows_with_the_busy_share_and_is_bounded`; mypy on `python/benchmarks` | Deleted with their subjects. `copy_pacer.rs` has two tests. mypy does not check `benchmarks/python_client.py` |
+| `zone-faults` (new) | Weaker than its first version, which 2 of 30 seeds failed. A fault now waits up to 5 s for the previous zone's voters to catch up, so the bound of 2 s is not checked before that |
+| `concurrent_copies_bring_every_cached_extent_although_their_estimates_are_too_low` (new) | Weaker than its first version, which failed once at a load average of 90. It repeats a copy after a missed ping for up to 60 s, and compares the same extents |
+| `restore_repeats_name_epoch`, `fileless_edit_of_lost_first_version_lands`, `recovery_skips_lost_versions`, `test_indexer.py`, and seven cases that only lost their expected failure | Stricter |
+| `restarted_voter_waits_for_a_missing_peer_until_the_operator_overrides`, `call_to_a_silent_peer_does_not_wait_for_its_timeout`, `placed_shards_include_those_being_warmed`, `test_sentence_example_finds_relevant_sentences`, the error `update` of `test_rest.py`, `released.json`, the benchmarks' checks, and all other edits | As strict |
+
+`new_tables_delay_readiness` failed in its set-up, since its one large table is split. The reviewer gave it seven tables that are too
+small for a split, of which three overfill a node. A disk tier keeps the capacity constant, since that of RAM dipped and had them split.
+The case now also requires that the planner moves new tables to the restarted node. That failed while the node kept its disk, so it restarts empty, as before.
+It then failed in 1 of 5 runs, probably because pages of dropped copies lowered the other nodes' capacities, so all caches are emptied after the load.

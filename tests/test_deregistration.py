@@ -351,3 +351,14 @@ def test_store_refuses_a_late_delete_whatever_its_condition(tmp_path: Path) -> N
         # The file has not changed, so `If-Match` holds, as it always does on MinIO.
         assert send_delete()[0] == 403
         assert list(plain_table.open().tags.list()) == ["golden"]
+
+
+def test_late_delete_is_conditional_on_the_contents_that_were_read(tmp_path: Path) -> None:
+    with start_proxied_cluster(tmp_path) as (cluster, proxy):
+        table, plain_table = register_tagged_table(cluster)
+        table.post("tags/delete", {"tag": "golden"})
+        send_delete = delay_tag_request(proxy, table)
+        store, key = cluster.connect_store(), f"{plain_table.location}/_refs/tags/golden.json"
+        store.put_object(Bucket="pennon", Key=key, Body=b"replaced")
+        assert send_delete()[0] == 412
+        assert store.get_object(Bucket="pennon", Key=key)["Body"].read() == b"replaced"

@@ -97,7 +97,7 @@ BAD_REQUESTS: dict[str, tuple[Callable[[RemoteTable], Any], str, str]] = {
         "InvalidInput|ColumnNotFound",
         "absent",
     ),
-    "query": (lambda table: table.post("update"), "Unsupported", "query"),
+    "update": (lambda table: table.post("update"), "Unsupported", "query"),
     "branch route": (lambda table: table.post("branches/list"), "Unsupported", "branches"),
     "branch field": (
         lambda table: table.post("describe", {"branch": "b"}),

@@ -1,10 +1,12 @@
 """`pennon restore` loses the first commits of a declared table and of a registered one. Both are
 loaded again with other values. A repack that was planned on a lost version then runs, reads the lost
 files, and replaces the values. A writable directory that is registered afterwards must allow repacks.
+A declared table with no surviving version must refuse them.
 """
 
 import lance
 import pyarrow as pa
+import pytest
 from lance.optimize import Compaction
 from support.harness import attempt, finish
 from support.lance_clients import build_table_options
@@ -51,7 +53,8 @@ def reload_and_repack(name):
 
 
 with start_cluster() as cluster:
-    cluster.post("table/declared/declare").raise_for_status()
+    for name in ["declared", "empty"]:
+        cluster.post(f"table/{name}/declare").raise_for_status()
     cluster.require_command("archive")
     write_directory("registered")
     register_table("registered")
@@ -62,5 +65,10 @@ with start_cluster() as cluster:
     register_table("later")
     dataset = load_table("later", 3)
     assert run_plan(dataset, plan_repack(dataset)).files_added == 1
+    lance.write_dataset(pa.table({"id": [4]}), mode="append", **build_options("empty"))
+    dataset = load_table("empty", 5)
+    plan = plan_repack(dataset)
+    with pytest.raises(Exception, match="may repeat version numbers"):
+        run_plan(dataset, plan)
 expected = {name: [{"id": 2, "copy": 2}] for name in NAMES}
 finish(actual == expected, expected, actual)
