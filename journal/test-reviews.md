@@ -168,3 +168,4 @@ A model that wrote none of these changes reviewed them by reading. No mutation w
 small for a split, of which three overfill a node. A disk tier keeps the capacity constant, since that of RAM dipped and had them split.
 The case now also requires that the planner moves new tables to the restarted node. That failed while the node kept its disk, so it restarts empty, as before.
 It then failed in 1 of 5 runs, probably because pages of dropped copies lowered the other nodes' capacities, so all caches are emptied after the load.
+| 39b8157d: `new_tables_delay_readiness` | another model | As strict. Its table is now sharded, so three smaller ones overfill the node, and it also requires that new tables were moved |
