@@ -72,3 +72,15 @@ return in `large-table.toml` had two. Other changes lie between those commits, a
 - A node that answers no fetch has no signal, and runs at full speed. That delays other nodes only if they share its disk or its cores.
 - Fetches that are slow for another reason hold a refill at 32 MB/s.
 - The keys of a small fragment are still read from its rows, and not from a cached run.
+
+## Two races that left a copy cold
+
+The test of a table that is larger than a node read the store in 10 of 24 runs, six at a time. Late peers were the first suspect, but in the
+traces no call to a live peer had timed out.
+
+| Race | Trace | Fix |
+|---|---|---|
+| A fetch just after a commit copies one shard's rows from the writer. It read the extent, the writer's fill arrived, and the fetch's smaller copy replaced it | One extent of the last large commit lacked the rows of a node's second copies. No repair reads inside a cached extent | A fill takes the extent's lock. Fills share it, so none waits for another's disk write |
+| A node that restarted within `node_timeout_ms` joined before the catalog had committed its restart, and was listed as warm with an empty disk | The other replica was stopped before the refill, and 130 to 260 extents were loaded | The join waits up to 500 ms for that commit |
+
+With only the second fix, 5 of 24 runs failed. With both, none of 48 did. The three series ran one after another, at load averages of about 35 to 100.

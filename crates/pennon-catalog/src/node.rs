@@ -35,6 +35,7 @@ use crate::{
     isolation::find_successor_as_relay,
     leader::Leader,
     machine::{Machine, Replica},
+    placement::NodeMonitor,
     queries::load_retained_state,
     recovery::incarnation::needs_recovery,
     state::MARK_LIFETIME_MS,
@@ -236,8 +237,10 @@ impl NodeState {
                         AlreadyExists,
                         "a catalog node has node_id {node_id}; give each node its own node_id"
                     );
+                    let incarnation = heartbeat.incarnation;
                     Box::pin(leader.nodes.register_node(heartbeat, connection)).await?;
                     self.context.catalog_clock.record_sample(node_id, wall_time_ms);
+                    NodeMonitor::wait_for_restart_commit(&self.context, node_id, incarnation).await;
                 }
                 Box::pin(self.context.catalog_clock.wait_for_confirmation()).await;
                 encode_message(&self.context.catalog_clock.get_shared_time_ms())

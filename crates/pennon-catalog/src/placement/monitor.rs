@@ -56,6 +56,9 @@ const RESTART_RELEASE_DELAY: Duration = Duration::from_millis(500);
 /// A process that has stopped has fewer heartbeats than this in flight.
 const LIVE_HEARTBEAT_COUNT: u64 = 3;
 const JOIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// A join waits this long for the commit of its node's restart. It sends no heartbeat meanwhile.
+const RESTART_COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
+const RESTART_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone)]
 struct NodeReport {
@@ -98,6 +101,19 @@ impl NodeMonitor {
             report.connection = Some(Arc::downgrade(connection));
         }
         Ok(())
+    }
+
+    /// Waits until the placement reflects the restart of `node_id` as `incarnation`, if it is one.
+    /// Until then the node is listed as a warm replica of its shards, although its cache may be empty.
+    pub async fn wait_for_restart_commit(context: &Context, node_id: NodeId, incarnation: u64) {
+        let is_pending = || {
+            let state = context.replica.state.lock();
+            state.incarnations.get(&node_id).is_some_and(|known| *known != incarnation)
+        };
+        let deadline = Instant::now() + RESTART_COMMIT_TIMEOUT;
+        while is_pending() && Instant::now() < deadline {
+            sleep(RESTART_POLL_INTERVAL).await;
+        }
     }
 
     /// Fails while another process has the node id.

@@ -11,7 +11,7 @@ use futures::{StreamExt, future::join_all, stream};
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{FileLocation, Fragment, NodeId, Result, ShardRuns, TablePlacement};
 use pennon_store::Priority;
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::{
     FragmentPages, PageStore, RowExtent, RowReference, RowSource, estimate_row_bytes,
@@ -24,12 +24,12 @@ const COPY_CONCURRENCY: usize = 8;
 /// The node that wrote a file of up to this age may still have rows that it has not distributed.
 const MAX_STAGED_FILE_AGE_MS: u64 = 120_000;
 
-/// Orders the tasks that read an extent, change it and insert it again.
-pub(super) struct ExtentLocks([Mutex<()>; LOCK_COUNT]);
+/// Orders the tasks that read an extent, change it and insert it again, and the fills that replace it.
+pub(super) struct ExtentLocks([RwLock<()>; LOCK_COUNT]);
 
 impl Default for ExtentLocks {
     fn default() -> Self {
-        Self(std::array::from_fn(|_| Mutex::default()))
+        Self(std::array::from_fn(|_| RwLock::default()))
     }
 }
 
@@ -86,8 +86,14 @@ impl ExtentShards {
 
 impl PageStore {
     /// Hold the result from the read of the extent to the insert of its changed copy.
-    pub async fn lock_extent(&self, key: ExtentKey) -> MutexGuard<'_, ()> {
-        self.extent_locks.0[key.0 as usize % LOCK_COUNT].lock().await
+    pub async fn lock_extent(&self, key: ExtentKey) -> RwLockWriteGuard<'_, ()> {
+        self.extent_locks.0[key.0 as usize % LOCK_COUNT].write().await
+    }
+
+    /// Hold the result while a fill inserts the extent, so that no changed copy of an earlier read
+    /// overwrites it. Fills share the lock.
+    pub(super) async fn lock_extent_for_fill(&self, key: ExtentKey) -> RwLockReadGuard<'_, ()> {
+        self.extent_locks.0[key.0 as usize % LOCK_COUNT].read().await
     }
 
     /// Adds `rows`, each with its offset, to the cached part of `extent`.

@@ -211,3 +211,17 @@ async fn lookup_that_joins_the_prefetch_of_a_key_run_does_not_wait_for_misses_to
         tokio::join!(biased; load_run(LoadOptions::PREFETCH), load_run(LoadOptions::DEMAND));
     lookup.unwrap();
 }
+
+#[tokio::test]
+async fn fill_is_not_overwritten_by_a_changed_copy_of_an_earlier_read() {
+    let node = TestNode::start(&generate_texts(1, 10)).await;
+    let (pages, key, rows) = (&node.pages, ExtentKey(1), Extent::from_records(&["one", "two"]));
+    let (extents, guard) = ([(key, rows.clone())], pages.lock_extent(key).await);
+    let fill = pages.send_extents(pages.cluster.info.id, &extents, Admission::Normal);
+    let add_first_row = async {
+        pages.cache.insert(key, Extent::from_records(&["one", ""]), Admission::Normal);
+        drop(guard);
+    };
+    futures::future::join(fill, add_first_row).await;
+    assert_eq!(pages.cache.get_extent(key).await, Some(rows));
+}
