@@ -169,3 +169,4 @@ small for a split, of which three overfill a node. A disk tier keeps the capacit
 The case now also requires that the planner moves new tables to the restarted node. That failed while the node kept its disk, so it restarts empty, as before.
 It then failed in 1 of 5 runs, probably because pages of dropped copies lowered the other nodes' capacities, so all caches are emptied after the load.
 | 39b8157d: `new_tables_delay_readiness` | another model | As strict. Its table is now sharded, so three smaller ones overfill the node, and it also requires that new tables were moved |
+| `test_build_keeps_its_coverage_across_compactions` | another model | As strict. It failed once because the indexer had added the 40 later rows before it was stopped, so it now checks the version of the first build |

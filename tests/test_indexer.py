@@ -183,8 +183,14 @@ def test_build_keeps_its_coverage_across_compactions(cluster, unique_name):
             for key in range(3000, 3040):
                 table.append(build_rows([key], np.random.default_rng(key)))
             wait_until(lambda: table.describe().fragment_count < 40, "compaction runs")
+            paused_version = table.snapshot().version
         wait_until(lambda: not table.list_indexes()[0].is_pending, "the index is built")
-    assert table.list_indexes()[0].unindexed_row_count == 40
+    # The indexer may have added the 40 rows since, so this reads the version of its first build.
+    versions = range(paused_version, table.snapshot().version + 1)
+    datasets = (table.snapshot(version).to_lance() for version in versions)
+    dataset = next(dataset for dataset in datasets if dataset.describe_indices())
+    statistics = dataset.stats.index_stats("vector_idx")
+    assert (statistics["num_indexed_rows"], statistics["num_unindexed_rows"]) == (2020, 40)
 
 
 def test_new_rows_are_indexed_beside_a_retraining(cluster, unique_name):
