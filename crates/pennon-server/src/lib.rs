@@ -1,6 +1,9 @@
 //! The cache node. Its layers import downward in the order `node`, `api`, `jobs`, `lance_commit`,
 //! `lance_files`, `write`, `search`, `fetch`, `tables`, `pages`, `cluster` and `runtime`.
 
+// The proof that a request's future is `Send` passes through the types of Lance's decoder.
+#![recursion_limit = "256"]
+
 mod api;
 mod cluster;
 mod config;

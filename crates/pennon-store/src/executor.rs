@@ -101,6 +101,7 @@ pub(crate) struct Executor {
     throttle_counter: metrics::Counter,
     failure_counter: metrics::Counter,
     hedge_counter: metrics::Counter,
+    queue_histogram: metrics::Histogram,
 }
 
 impl Executor {
@@ -117,6 +118,7 @@ impl Executor {
             throttle_counter: metrics::counter!("pennon_store_throttled_total", "kind" => kind),
             failure_counter: metrics::counter!("pennon_store_failures_total", "kind" => kind),
             hedge_counter: metrics::counter!("pennon_store_hedges_total", "kind" => kind),
+            queue_histogram: metrics::histogram!("pennon_store_queue_seconds", "kind" => kind),
         })
     }
 
@@ -176,9 +178,13 @@ impl Executor {
             let permit = match permit.take() {
                 Some(permit) => permit,
                 None => {
-                    match timeout_at(wait_deadline, self.limiter.acquire_permit(request.priority))
-                        .await
-                    {
+                    let (queued_at, priority) = (Instant::now(), request.priority);
+                    let permit =
+                        timeout_at(wait_deadline, self.limiter.acquire_permit(priority)).await;
+                    if priority == Priority::Demand {
+                        self.queue_histogram.record(queued_at.elapsed());
+                    }
+                    match permit {
                         Ok(permit) => permit?,
                         Err(_) => break,
                     }
@@ -215,7 +221,13 @@ impl Executor {
     {
         let body_size = &request.body_size;
         let start_attempt = |permit, is_hedge| {
-            self.clone().run_attempt(body_size.clone(), permit, is_hedge, send())
+            self.clone().run_attempt(
+                request.description.0,
+                body_size.clone(),
+                permit,
+                is_hedge,
+                send(),
+            )
         };
         let mut attempt = Box::pin(start_attempt(permit, false));
         if !request.is_hedgeable || request.priority != Priority::Demand {
@@ -260,6 +272,7 @@ impl Executor {
 
     async fn run_attempt<T>(
         self: Arc<Self>,
+        operation: &'static str,
         body_size: BodySize,
         permit: Permit,
         is_hedge: bool,
@@ -269,7 +282,10 @@ impl Executor {
         self.request_counter.increment(1);
         let started_at = Instant::now();
         let attempt = self.run_on_shared_link(&body_size, is_hedge, attempt);
-        let error = match attempt.await {
+        let result = attempt.await;
+        metrics::histogram!("pennon_store_request_seconds", "operation" => operation)
+            .record(started_at.elapsed());
+        let error = match result {
             Ok(Ok(value)) => {
                 permit.report_answer(false);
                 let body_bytes = body_size.get_bytes();

@@ -54,6 +54,7 @@ pub(super) struct ReadLoad {
     window: Mutex<Window>,
     /// One for each batch of reads.
     pub delays: DelayCounter,
+    latencies: metrics::Histogram,
 }
 
 /// Counts its reads as pending until it is dropped, also if their caller is cancelled.
@@ -71,6 +72,7 @@ impl ReadLoad {
             start_permits: Semaphore::new(MAX_STARTED_READ_COUNT as usize),
             window: Mutex::new(Window::new(now, 0)),
             delays: DelayCounter::new(),
+            latencies: metrics::histogram!("pennon_cache_disk_read_seconds"),
         }
     }
 
@@ -95,6 +97,7 @@ impl<'a> PendingReads<'a> {
         window.completed_count += self.read_count;
         let (latency, duration) = (now - self.started_at, now - window.started_at);
         self.load.delays.record_delay(latency);
+        self.load.latencies.record(latency);
         window.min_latency = window.min_latency.min(latency);
         window.total_latency += latency * self.read_count as u32;
         if duration < WINDOW {

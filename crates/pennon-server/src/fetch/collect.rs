@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     pages::{LoadOptions, LoadUnit, MissKind, RowBuffer, RowReference, measure_chunk},
-    runtime::MemoryClass,
+    runtime::{InStage, MemoryClass, Stage},
     tables::{ReferencedRows, Table},
 };
 
@@ -118,9 +118,19 @@ pub async fn collect_reply(
             let load = async move { pages.cache_rows(&source, rows, options, unit).await };
             match unit {
                 LoadUnit::RowOrExtent | LoadUnit::SmallTableRows => {
-                    runtime.load_threads.run_until_dropped(Box::pin(load)).await?
+                    runtime
+                        .load_threads
+                        .run_until_dropped(Box::pin(load))
+                        .in_stage(Stage::Store)
+                        .await?
                 }
-                LoadUnit::Extent => runtime.background.run_until_dropped(Box::pin(load)).await?,
+                LoadUnit::Extent => {
+                    runtime
+                        .background
+                        .run_until_dropped(Box::pin(load))
+                        .in_stage(Stage::Store)
+                        .await?
+                }
             }
         }
     }
@@ -129,8 +139,9 @@ pub async fn collect_reply(
     buffer.start_loads();
     let (chunk_row_count, chunk_bytes) = measure_chunk(&references);
     if chunk_row_count == references.len() {
-        buffer.reserve_bytes(chunk_bytes).await?;
-        let rows = pages.read_cached_rows(&references, Admission::Normal).await;
+        buffer.reserve_bytes(chunk_bytes).in_stage(Stage::Queue).await?;
+        let rows =
+            pages.read_cached_rows(&references, Admission::Normal).in_stage(Stage::Disk).await;
         let size_bytes: Option<usize> = rows.iter().map(|row| row.as_ref().map(Bytes::len)).sum();
         if size_bytes.is_some_and(|size_bytes| size_bytes <= MAX_UNCOPIED_BYTES) {
             let (row_ids, rows) = (row_ids.into_iter(), rows.into_iter());
@@ -140,7 +151,9 @@ pub async fn collect_reply(
         }
         buffer.store_rows(0, rows)?;
     } else {
-        Box::pin(pages.copy_cached_rows(&references, &mut buffer, Admission::Normal)).await?;
+        Box::pin(pages.copy_cached_rows(&references, &mut buffer, Admission::Normal))
+            .in_stage(Stage::Disk)
+            .await?;
     }
     // A slow reply of another shard takes the permit of a miss without being one.
     let mut is_miss = permit.is_miss();
@@ -174,6 +187,7 @@ pub async fn collect_reply(
             is_miss = true;
             buffer.change_class(MemoryClass::Miss);
             Box::pin(pages.load_missing_rows(&source, &references, &mut buffer, options, unit))
+                .in_stage(Stage::Store)
                 .await?;
         }
         // The disk's buffers and the copies of a chunk.

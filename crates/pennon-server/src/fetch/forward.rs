@@ -16,7 +16,7 @@ use super::{
 use crate::{
     cluster::peers::method,
     pages::{RowBuffer, RowReference, RowSource, measure_chunk},
-    runtime::MemoryClass,
+    runtime::{InStage, MemoryClass, Stage},
 };
 
 /// After this, the node answers by itself.
@@ -49,7 +49,11 @@ pub async fn forward_fetch(
             result => Some(result),
         }
     };
-    peers.call_any(replicas, forward).await.or_else(|| refusal.get().cloned().map(Err))
+    peers
+        .call_any(replicas, forward)
+        .in_stage(Stage::Peer)
+        .await
+        .or_else(|| refusal.get().cloned().map(Err))
 }
 
 /// Stores the missing rows of shards that this node does not hold, without caching them. `row_ids`
@@ -136,7 +140,7 @@ pub async fn copy_own_rows(
         return Ok(());
     }
     let rows: Vec<_> = positions.iter().map(|&position| references[position].clone()).collect();
-    let mut copy = pin!(pages.copy_missing_rows(placement, source, &rows));
+    let mut copy = pin!(pages.copy_missing_rows(placement, source, &rows).in_stage(Stage::Peer));
     if tokio::time::timeout(MAX_FORWARDED_HIT_DURATION, &mut copy).await.is_err() {
         permit.record_miss()?;
         buffer.change_class(MemoryClass::Miss);

@@ -43,7 +43,7 @@ use crate::{
     pages::PageStore,
     pages::{RecordAddress, RowAssemblies, Schemas},
     runtime::rpc_threads,
-    runtime::{MemoryClass, NodeRuntime},
+    runtime::{InStage, MemoryClass, NodeRuntime, RequestKind, RequestTrace, Stage},
     tables::TableRegistry,
     tables::{Table, locate_rows},
 };
@@ -155,7 +155,22 @@ impl Fetcher {
     }
 
     /// Returns an encoded [`FetchReply`]. Pass a `tenant` only on an RPC thread.
-    pub(crate) async fn answer_fetch(
+    #[inline]
+    pub(crate) fn answer_fetch(
+        self: &Arc<Self>,
+        request: &FetchRequest,
+        origin: FetchOrigin,
+        tenant: Option<&Tenant>,
+    ) -> impl Future<Output = Result<Body>> {
+        let kind = RequestKind::Fetch {
+            is_latest: request.version == VersionSelector::Latest,
+            is_from_peer: matches!(origin, FetchOrigin::Peer | FetchOrigin::Shard),
+        };
+        let trace = RequestTrace::start(kind, request.table_id, &self.cluster.catalog);
+        trace.run(self.run_fetch(request, origin, tenant))
+    }
+
+    async fn run_fetch(
         self: &Arc<Self>,
         request: &FetchRequest,
         origin: FetchOrigin,
@@ -179,7 +194,10 @@ impl Fetcher {
                 InlineFetch::Done(result) => return result,
                 InlineFetch::NeedsBarrier => {}
                 InlineFetch::NeedsDisk(hit) => {
-                    match Box::pin(self.answer_disk_hit(request, origin, hit)).await {
+                    match Box::pin(self.answer_disk_hit(request, origin, hit))
+                        .in_stage(Stage::Disk)
+                        .await
+                    {
                         Some(result) => return result,
                         None => break,
                     }
@@ -187,9 +205,11 @@ impl Fetcher {
                 InlineFetch::NeedsWait => break,
             }
             let arrived_at = tokio::time::Instant::now();
-            rpc_threads::pass_table_barrier(&self.cluster.catalog, request.table_id).await?;
+            rpc_threads::pass_table_barrier(&self.cluster.catalog, request.table_id)
+                .in_stage(Stage::Barrier)
+                .await?;
             has_passed_barrier = true;
-            self.backlog.wait_for_turn(arrived_at).await;
+            self.backlog.wait_for_turn(arrived_at).in_stage(Stage::Queue).await;
             // Nearly all the work is still ahead, and a barrier releases many fetches at once.
             self.admit_fetch(request, tenant).await?;
         }
@@ -199,7 +219,7 @@ impl Fetcher {
     #[inline]
     async fn admit_fetch(&self, request: &FetchRequest, tenant: Option<&Tenant>) -> Result<()> {
         if let Some(tenant) = tenant {
-            tenant.wait_for_turn(count_rows(&request.rows)).await?;
+            tenant.wait_for_turn(count_rows(&request.rows)).in_stage(Stage::Queue).await?;
         }
         if !rpc_threads::is_thread_overloaded() {
             return Ok(());

@@ -25,7 +25,7 @@ use super::{
 use crate::{
     cluster::peers::method,
     pages::watch_for_miss,
-    runtime::MemoryClass,
+    runtime::{InStage, MemoryClass, Stage},
     tables::{FetchTable, ReferencedRows, Table},
 };
 
@@ -38,11 +38,8 @@ pub async fn answer_large_fetch(
     origin: FetchOrigin,
 ) -> Result<Body> {
     let (owned_fetcher, request) = (fetcher.clone(), request.clone());
-    fetcher
-        .runtime
-        .background
-        .run(async move { answer_fetch(&owned_fetcher, &request, origin, false).await })
-        .await
+    let fetch = async move { answer_fetch(&owned_fetcher, &request, origin, false).await };
+    fetcher.runtime.background.run(fetch.in_current_trace()).await
 }
 
 pub async fn answer_fetch(
@@ -68,7 +65,10 @@ async fn admit_and_read(
     has_passed_barrier: bool,
 ) -> Result<Body> {
     let (limits, memory, rows) = (&fetcher.limits, &fetcher.runtime.memory, &request.rows);
-    let mut permit = limits.acquire_either_permit(memory, rows, origin.is_first_attempt()).await?;
+    let mut permit = limits
+        .acquire_either_permit(memory, rows, origin.is_first_attempt())
+        .in_stage(Stage::Queue)
+        .await?;
     // It repeats at most once.
     loop {
         match route_and_read(fetcher, request, origin, has_passed_barrier, &permit).await {
@@ -76,7 +76,9 @@ async fn admit_and_read(
             result => return result,
         }
         let can_load = || fetcher.can_admit_loads(count_rows(rows));
-        permit = Box::pin(limits.wait_for_miss_permit(memory, rows, can_load)).await?;
+        permit = Box::pin(limits.wait_for_miss_permit(memory, rows, can_load))
+            .in_stage(Stage::Queue)
+            .await?;
     }
 }
 
@@ -131,7 +133,12 @@ async fn route_and_read(
 
     // Before the key lookup, which can read more pages than the rows take.
     fetcher.check_disk_load(origin)?;
-    let table = match fetcher.tables.open_table_for_fetch(table_id, request.version).await? {
+    let table = match fetcher
+        .tables
+        .open_table_for_fetch(table_id, request.version)
+        .in_stage(Stage::Index)
+        .await?
+    {
         FetchTable::Open(table) => table,
         FetchTable::Detached(table) => {
             let read = read_state_rows(fetcher, &table, request, origin, table.get_head(), permit);
@@ -154,7 +161,7 @@ async fn route_and_read(
         let mut request = Cow::Borrowed(request);
         let admit_miss = |kind| fetcher.admit_key_miss(permit, kind);
         let rows = fetcher.tables.reference_rows(&table, &request.rows, source_version);
-        let mut rows = watch_for_miss(rows, admit_miss).await?;
+        let mut rows = watch_for_miss(rows, admit_miss).in_stage(Stage::Index).await?;
         if normalize_absent_keys(&mut request, &rows)? {
             let lookup = fetcher.tables.reference_rows(&table, &request.rows, source_version);
             rows = Box::pin(watch_for_miss(lookup, admit_miss)).await?;
@@ -206,7 +213,10 @@ async fn read_state_rows(
     let read = async {
         let mut request = Cow::Borrowed(request);
         let tables = &fetcher.tables;
-        let mut rows = tables.reference_state_rows(table, &request.rows, state.clone()).await?;
+        let mut rows = tables
+            .reference_state_rows(table, &request.rows, state.clone())
+            .in_stage(Stage::Index)
+            .await?;
         if normalize_absent_keys(&mut request, &rows)? {
             rows = tables.reference_state_rows(table, &request.rows, state).await?;
         }

@@ -6,6 +6,7 @@ mod failures;
 mod growing_reservation;
 mod memory_budget;
 mod polled_threads;
+mod request_trace;
 pub(crate) mod rpc_threads;
 mod shedding;
 mod thread_pool;
@@ -24,6 +25,7 @@ pub use self::{
     growing_reservation::GrowingReservation,
     memory_budget::{MemoryBudget, MemoryClass, Reservation, TrackedMemory, read_resident_bytes},
     polled_threads::PolledThreads,
+    request_trace::{InStage, RequestKind, RequestTrace, Stage},
     shedding::get_pass_delays,
     transport_memory::TransportMemory,
 };

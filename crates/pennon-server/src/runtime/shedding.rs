@@ -126,6 +126,7 @@ pub fn is_thread_overloaded() -> bool {
         tokio::spawn(async move {
             let pass_duration = now.elapsed();
             PASS_DELAYS.record_delay(pass_duration);
+            metrics::histogram!("pennon_rpc_pass_seconds").record(pass_duration);
             let congestion = PROBE.get().map_or(congestion, |probe| probe.congestion);
             let congestion = congestion.add_pass(pass_duration, now - queued_at);
             PROBE.set(Some(Probe { queued_at: now, cpu_time, has_run: true, congestion }));

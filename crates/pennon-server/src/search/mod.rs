@@ -40,7 +40,10 @@ use crate::{
     cluster::{ClusterView, confirm_drop},
     fetch::{FetchOrigin, Fetcher},
     pages::PageStore,
-    runtime::{LowPriorityThreads, NodeRuntime, count_usable_cores, rpc_threads},
+    runtime::{
+        InStage, LowPriorityThreads, NodeRuntime, RequestKind, RequestTrace, Stage,
+        count_usable_cores, rpc_threads,
+    },
     tables::TableRegistry,
 };
 
@@ -199,7 +202,8 @@ impl Searcher {
                 FetchRequest { table_id, version, rows, columns: query.columns, known_schema_hash };
             build_reply(table.searcher.fetcher.clone(), SearchHits { fetch, distances }).await
         };
-        self.run_on_table(table_id, version, search).await
+        let trace = RequestTrace::start(RequestKind::Search, table_id, &self.cluster.catalog);
+        trace.run(self.run_on_table(table_id, version, search)).await
     }
 
     /// The live rows that match `filter`. The caller must have checked that `version` is retained.
@@ -231,17 +235,24 @@ impl Searcher {
             return Err(refuse("fetches"));
         }
         let _queue_permit = self.queued_searches.try_acquire().map_err(|_| refuse("searches"))?;
-        let table = self.tables.open_table(table_id).await?;
+        let table = self.tables.open_table(table_id).in_stage(Stage::Index).await?;
         if self.tables.needs_read_barrier(version, table.get_version()) {
-            rpc_threads::pass_table_barrier(&self.cluster.catalog, table_id).await?;
+            rpc_threads::pass_table_barrier(&self.cluster.catalog, table_id)
+                .in_stage(Stage::Barrier)
+                .await?;
         }
-        let permit = timeout(MAX_QUEUEING_DELAY, self.running_searches.acquire()).await;
+        let permit = timeout(MAX_QUEUEING_DELAY, self.running_searches.acquire())
+            .in_stage(Stage::Queue)
+            .await;
         let (_permit, searcher) = (permit.map_err(|_| refuse("searches"))?, self.clone());
         let read = Box::pin(async move {
             let version = table.select_version(version)?;
             read(PinnedTable::open(searcher, table, version).await?).await
         });
-        match timeout(SEARCH_TIMEOUT, self.get_threads()?.run_until_dropped(read)).await {
+        match timeout(SEARCH_TIMEOUT, self.get_threads()?.run_until_dropped(read))
+            .in_stage(Stage::Scan)
+            .await
+        {
             Ok(Err(error)) => Err(confirm_drop(&self.cluster.catalog, table_id, error).await),
             Ok(reply) => reply,
             Err(_) => Err(error!(

@@ -17,7 +17,10 @@ use pennon_proto::{
 use tokio::sync::OnceCell;
 
 use super::{SharedRowIndex, Table, TableRegistry};
-use crate::cluster::confirm_drop;
+use crate::{
+    cluster::confirm_drop,
+    runtime::{InStage, Stage},
+};
 
 /// A session read needs a read barrier that was sent this recently.
 const MAX_SESSION_STALENESS: Duration = Duration::from_millis(50);
@@ -122,7 +125,7 @@ impl TableRegistry {
         selector: VersionSelector,
     ) -> Result<Version> {
         if self.needs_read_barrier(selector, table.get_version()) {
-            self.cluster.catalog.pass_read_barrier().await?;
+            self.cluster.catalog.pass_read_barrier().in_stage(Stage::Barrier).await?;
         }
         match table.select_version(selector) {
             Err(error) => Err(confirm_drop(&self.cluster.catalog, table.get_id(), error).await),

@@ -22,7 +22,12 @@ use super::{
     memory::{WorkingMemory, run_step},
     stored_keys::read_key_column,
 };
-use crate::{fetch::FetchedRows, pages::Schemas, tables::Table};
+use crate::{
+    fetch::FetchedRows,
+    pages::Schemas,
+    runtime::{InStage, Stage},
+    tables::Table,
+};
 
 /// A write without a base version is resolved again after a conflict with another node's commit.
 const MAX_ATTEMPT_COUNT: usize = 32;
@@ -69,7 +74,7 @@ impl<'a> Write<'a> {
         transaction: &'a Transaction,
         options: WriteOptions,
     ) -> Result<Self> {
-        let table = writer.tables.open_table(options.table_id).await?;
+        let table = writer.tables.open_table(options.table_id).in_stage(Stage::Index).await?;
         let version = options.base_version.unwrap_or(Version::FIRST);
         writer.tables.resolve_version(&table, VersionSelector::Pinned(version)).await?;
         Ok(Self {
@@ -225,7 +230,7 @@ impl<'a> Write<'a> {
             }
         };
         let lock = claim.lock_keys(|| self.check_held_conflicts(keys, row_ids));
-        match tokio::time::timeout(KEY_WAIT_TIMEOUT, lock).await {
+        match tokio::time::timeout(KEY_WAIT_TIMEOUT, lock).in_stage(Stage::Keys).await {
             Ok(Ok(())) => self.transaction.start_attempt().map(|()| claim),
             Ok(Err(error)) => {
                 self.reserve_for_retry(claim, &error, describe_rows());
@@ -361,8 +366,12 @@ impl<'a> Write<'a> {
         };
         let lookup_row_count = self.writer.tables.get_lookup_row_count(&self.table, row_count);
         for (lookup_index, lookup) in split_rows(rows, lookup_row_count).enumerate() {
-            let (version, live_rows) =
-                self.writer.tables.resolve_rows(&self.table, &lookup).await?;
+            let (version, live_rows) = self
+                .writer
+                .tables
+                .resolve_rows(&self.table, &lookup)
+                .in_stage(Stage::Index)
+                .await?;
             if lookup_index == 0 {
                 write.resolved_version = version;
             }

@@ -12,7 +12,7 @@ use pennon_core::{ErrorKind, Result, error};
 use pennon_rows::measure_json_tree;
 use tokio::time::{Instant, timeout};
 
-use crate::runtime::{MemoryBudget, MemoryClass, Reservation};
+use crate::runtime::{InStage, MemoryBudget, MemoryClass, Reservation, Stage};
 
 /// How long a step that has received a long upload repeats a reservation that times out.
 const UPLOAD_RESERVATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -103,6 +103,7 @@ impl WorkingMemory {
         loop {
             match budget
                 .reserve_with_message(MemoryClass::Request, initial_bytes, message_bytes)
+                .in_stage(Stage::Queue)
                 .await
             {
                 Err(error) if error.kind == ErrorKind::Overloaded && may_retry() => {}

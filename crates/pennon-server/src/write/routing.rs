@@ -16,7 +16,10 @@ use super::{
     input::{Input, Segment},
     staging::MAX_INLINE_BYTES,
 };
-use crate::{cluster::peers::method, runtime::MemoryClass};
+use crate::{
+    cluster::peers::method,
+    runtime::{InStage, MemoryClass, RequestKind, RequestTrace, Stage},
+};
 
 /// Longer than the wait for keys, which this node would bypass by making the write itself. The call
 /// ends within seconds if the primary or the connection is silent.
@@ -57,8 +60,10 @@ pub async fn write_rows(
         WriteOperation::Delete(RowSelector::RowIds(ids)) => ids.len() <= MAX_INLINE_ROW_COUNT,
     };
     let (background, threads) = (&writer.runtime.background, &writer.threads);
-    let writer = writer.clone();
+    let trace = RequestTrace::start(RequestKind::Commit, request.table_id, &writer.cluster.catalog);
+    let (writer, queue_guard) = (writer.clone(), trace.enter_stage(Stage::Queue));
     let run = async move {
+        drop(queue_guard);
         let _admission_guard = admission_guard;
         let options = WriteOptions::from_request(&request);
         let transaction = Transaction::new(
@@ -82,7 +87,11 @@ pub async fn write_rows(
                 Ok((mode, data)) => {
                     if is_inline {
                         let _upload_guard = writer.admission.record_upload(options.table_id);
-                        writer.shared_uploader.wait_for_next_put(data.len()).await;
+                        writer
+                            .shared_uploader
+                            .wait_for_next_put(data.len())
+                            .in_stage(Stage::Queue)
+                            .await;
                     }
                     let input = Input::from_buffer(data, &writer.runtime.memory);
                     write_input(&writer, &transaction, options, mode, input).await
@@ -101,7 +110,7 @@ pub async fn write_rows(
             .await
     };
     // Each move of a future copies all of it.
-    let run = run.boxed();
+    let run = trace.run(run.boxed());
     if is_inline { threads.run_task(run).await } else { background.run(run).await }
 }
 
@@ -136,7 +145,8 @@ pub async fn write_stream<E: Display>(
     let (is_received, started_at) = (input.get_only_segment().is_some(), Instant::now());
     let check_store = || if is_received { writer.check_store(started_at) } else { Ok(()) };
     let write = pin!(write_input(writer, transaction, options, mode, input));
-    transaction.run(table_id, transaction.supervise_with_check(write, check_store)).await
+    let write = transaction.run(table_id, transaction.supervise_with_check(write, check_store));
+    RequestTrace::start(RequestKind::Commit, table_id, &writer.cluster.catalog).run(write).await
 }
 
 async fn write_input(
@@ -217,7 +227,7 @@ impl<'a> Forwarder<'a> {
             let caller = transaction.get_caller();
             let body = encode_message(&(request, caller.get_key_hash(), caller.get_table_name()))?;
             let reply = cluster.peers.call(primary, method::FORWARD_WRITE, body, FORWARD_TIMEOUT);
-            decode_message(&reply.await?).map_err(|cause| {
+            decode_message(&reply.in_stage(Stage::Peer).await?).map_err(|cause| {
                 error!(OutcomeUnknown, "cannot decode the primary's reply: {cause}")
             })
         };

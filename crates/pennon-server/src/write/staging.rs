@@ -19,7 +19,10 @@ use super::{
     keys::{KeyListSize, check_distinct_keys},
     memory::{WorkingMemory, run_step},
 };
-use crate::pages::{RowFill, Schemas, StoredFile};
+use crate::{
+    pages::{RowFill, Schemas, StoredFile},
+    runtime::{InStage, Stage},
+};
 
 const MAX_FILE_ROW_COUNT: usize = 1 << 20;
 /// Rows are converted in slices of this fraction of a file, as a divisor.
@@ -197,7 +200,11 @@ impl<'a> FileStager<'a> {
         // The keys of row pages do not depend on the file's location.
         let (layout_hash, files) = (schemas.lance.get_layout_hash(), std::slice::from_ref(&file));
         let fill = RowFill::new(info.id, layout_hash, files, rows);
-        file.location = writer.pages.fill_row_pages(fill, self.is_append, upload).await?;
+        file.location = writer
+            .pages
+            .fill_row_pages(fill, self.is_append, upload)
+            .in_stage(Stage::Upload)
+            .await?;
         if writer.tables.read_table(info.id, |table| table.has_gateway_readers()) == Some(true) {
             let stored_file = StoredFile::for_data_file(info, &file);
             writer.pages.fill_stored_file(&stored_file, data).await;

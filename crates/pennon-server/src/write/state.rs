@@ -29,7 +29,7 @@ use crate::{
     cluster::ClusterView,
     fetch::Fetcher,
     pages::PageStore,
-    runtime::{MemoryClass, NodeRuntime, PolledThreads, count_usable_cores},
+    runtime::{InStage, MemoryClass, NodeRuntime, PolledThreads, Stage, count_usable_cores},
     tables::{Table, TableRegistry},
 };
 
@@ -206,11 +206,13 @@ impl Writer {
         transaction: Option<&Transaction>,
     ) -> Result<CommitResult> {
         let result = match transaction {
-            Some(transaction) => transaction.submit(request).await?,
+            Some(transaction) => transaction.submit(request).in_stage(Stage::Catalog).await?,
             None => self.cluster.catalog.commit(request).await?,
         };
         // The commit has landed whether or not the feed delivers it in time.
-        let _ = tokio::time::timeout(FEED_TIMEOUT, table.wait_for_version(result.version)).await;
+        let _ = tokio::time::timeout(FEED_TIMEOUT, table.wait_for_version(result.version))
+            .in_stage(Stage::Feed)
+            .await;
         Ok(result)
     }
 }

@@ -2,6 +2,7 @@
 
 mod logging;
 mod monitoring;
+mod recorder;
 mod settings;
 
 use std::{net::SocketAddr, time::Duration};

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use axum::{
     Router,
     extract::State,
@@ -14,7 +14,6 @@ use futures::{
     future::{self, BoxFuture},
 };
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
-use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike,
@@ -24,20 +23,18 @@ use pennon_transport::{BoxStream, TlsConfig, bind_listener, check_listener_encry
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::Semaphore,
-    time::{sleep, timeout},
+    time::timeout,
 };
 use tokio_rustls::TlsAcceptor;
 
-use super::{ProcessConfig, Role};
+use super::{ProcessConfig, Role, recorder::NodeRecorder};
 
-/// Each upkeep moves histogram samples out of their unbounded buffers.
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONNECTION_COUNT: usize = 64;
 
 #[derive(Clone)]
 struct Monitor {
-    recorder: PrometheusHandle,
+    recorder: Arc<NodeRecorder>,
     /// Hashes compare in constant time.
     authorization_hash: Option<blake3::Hash>,
 }
@@ -51,26 +48,16 @@ pub(super) fn start_listener(
     let (token, tls) = (process.metrics_token.as_ref().filter(|it| !it.is_empty()), role.get_tls());
     check_address(address, token.is_some(), role)?;
     let tls = tls.map(TlsConfig::build_server_config).transpose()?.map(TlsAcceptor::from);
-    let recorder = PrometheusBuilder::new().install_recorder()?;
+    let recorder = Arc::new(NodeRecorder::new());
+    metrics::set_global_recorder(recorder.clone()).map_err(|cause| anyhow!("{cause}"))?;
     let authorization_hash = token.map(|token| blake3::hash(format!("Bearer {token}").as_bytes()));
     let router = Router::new()
         .route("/metrics", get(render_metrics))
         .route("/health", get("ok\n"))
         .route("/ready", get(report_readiness))
-        .with_state(Monitor { recorder: recorder.clone(), authorization_hash });
+        .with_state(Monitor { recorder, authorization_hash });
     let listener = bind_listener(address)?;
-    let task = tokio::spawn(async move {
-        let run_upkeep = async {
-            loop {
-                sleep(UPKEEP_INTERVAL).await;
-                recorder.run_upkeep();
-            }
-        };
-        tokio::select! {
-            () = accept_connections(listener, tls, router) => {}
-            () = run_upkeep => {}
-        }
-    });
+    let task = tokio::spawn(accept_connections(listener, tls, router));
     Ok(task.map(|result| error!(Internal, "the metrics listener has stopped: {result:?}")).boxed())
 }
 
@@ -128,11 +115,11 @@ async fn render_metrics(
     if let Some(size) = pennon_server::read_resident_bytes() {
         metrics::gauge!("process_resident_memory_bytes").set(size as f64);
     }
-    Ok(monitor.recorder.render())
+    Ok(monitor.recorder.render_metrics())
 }
 
 async fn report_readiness(State(monitor): State<Monitor>) -> (StatusCode, &'static str) {
-    if monitor.recorder.render().lines().any(|line| line == "pennon_ready 1") {
+    if monitor.recorder.render_scalars().lines().any(|line| line == "pennon_ready 1") {
         (StatusCode::OK, "ready\n")
     } else {
         (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
