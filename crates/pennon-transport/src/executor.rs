@@ -30,7 +30,10 @@ use slab::Slab;
 use smallvec::SmallVec;
 use tokio::{io::unix::AsyncFd, runtime::Handle, task::coop::unconstrained};
 
-use super::executor_socket::{ExecutorSocket, Readiness};
+use super::{
+    executor_socket::{ExecutorSocket, Readiness},
+    polling::defer_requests,
+};
 
 const MAX_EVENT_COUNT: usize = 1024;
 /// A thread runs at most this many tasks of another executor before it returns to its own.
@@ -312,7 +315,9 @@ impl Runner {
         });
         // A task that is queued during the pass is found at its end.
         shared.runner_waker.take();
-        while let Poll::Ready(Ok(mut guard)) = self.socket_events.poll_read_ready(context) {
+        while let Poll::Ready(Ok(mut guard)) = self.socket_events.poll_read_ready(context)
+            && !defer_requests(context.waker())
+        {
             guard.clear_ready();
             executor.collect_events(&mut shared.poller.lock());
         }

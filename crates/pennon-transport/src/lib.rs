@@ -41,7 +41,10 @@ pub use frame::MAX_MESSAGE_BYTES;
 pub use handshake::{Credential, RemoteIdentity, parse_hello_node_id};
 pub use health::{Health, HealthMonitor};
 pub use memory::{MemoryGuard, MemoryLimiter};
-pub use polling::{get_poll_interval, schedule_next_poll, set_poll_interval, wait_for_next_poll};
+pub use polling::{
+    ExpectedResult, expect_result, get_poll_interval, schedule_next_poll, set_poll_interval,
+    wait_for_next_poll,
+};
 pub use redaction::redact_url;
 pub use send_queue::FRAME_PAYLOAD_BYTES;
 pub use server::{

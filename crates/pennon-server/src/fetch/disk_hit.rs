@@ -46,8 +46,7 @@ impl Fetcher {
         if let Err(error) = self.check_disk_load(origin) {
             return Some(Err(error));
         }
-        // The reads wake this thread a second time, so polling pays at half the rate of fetches.
-        rpc_threads::count_fetch();
+        let _expected_result = rpc_threads::start_disk_hit();
         let size_bytes = hit.disk_read.get_size_bytes();
         let _reservation = self.runtime.memory.try_reserve(MemoryClass::Reply, size_bytes).ok()?;
         let encode_reply = |rows: &[&[u8]]| {

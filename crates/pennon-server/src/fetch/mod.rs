@@ -8,6 +8,7 @@ mod backlog;
 mod batches;
 mod collect;
 mod disk_hit;
+mod early_read;
 mod fairness;
 mod forward;
 mod limits;
@@ -205,9 +206,13 @@ impl Fetcher {
                 InlineFetch::NeedsWait => break,
             }
             let arrived_at = tokio::time::Instant::now();
-            rpc_threads::pass_table_barrier(&self.cluster.catalog, request.table_id)
-                .in_stage(Stage::Barrier)
-                .await?;
+            if !rpc_threads::should_read_early() {
+                rpc_threads::pass_table_barrier(&self.cluster.catalog, request.table_id)
+                    .in_stage(Stage::Barrier)
+                    .await?;
+            } else if let Some(reply) = Box::pin(self.read_during_barrier(request, origin)).await? {
+                return Ok(reply);
+            }
             has_passed_barrier = true;
             self.backlog.wait_for_turn(arrived_at).in_stage(Stage::Queue).await;
             // Nearly all the work is still ahead, and a barrier releases many fetches at once.

@@ -14,7 +14,9 @@ use std::{
 use pennon_catalog_client::{BarrierOutcome, CatalogClient};
 use pennon_core::{Result, TableId};
 use pennon_proto::catalog::RoundLane;
-use pennon_transport::{Executor, get_poll_interval, set_poll_interval};
+use pennon_transport::{
+    Executor, ExpectedResult, expect_result, get_poll_interval, set_poll_interval,
+};
 use tokio::sync::SetOnce;
 
 pub use super::shedding::is_thread_overloaded;
@@ -27,6 +29,13 @@ use super::{
 /// rate.
 const MIN_POLLED_CONNECTION_COUNT: u64 = 256;
 const MIN_POLLED_FETCHES_PER_S: f64 = 3000.0;
+
+/// A thread is *disk-bound* if at least this share of its fetches read the disk. Its interval is then
+/// the time in which `DISK_BATCH_FETCH_COUNT` fetches arrive, from 1 to `MAX_DISK_INTERVAL_FACTOR`
+/// times the configured one. See journal/disk-reads.md.
+const MIN_DISK_HIT_SHARE: f64 = 0.25;
+const DISK_BATCH_FETCH_COUNT: f64 = 16.0;
+const MAX_DISK_INTERVAL_FACTOR: u32 = 3;
 
 /// An RPC thread starts a round itself if the catalog client's thread is this late with it.
 const MAX_ROUND_DELAY: Duration = Duration::from_millis(1);
@@ -49,6 +58,8 @@ struct NextBarrier {
 thread_local! {
     static FETCHES_COUNTED_SINCE: Cell<Instant> = Cell::new(Instant::now());
     static FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
+    static DISK_HIT_COUNT: Cell<u32> = const { Cell::new(0) };
+    static READS_EARLY: Cell<bool> = const { Cell::new(false) };
     /// The requests that have shared `NEXT_BARRIER` since this thread last joined a round.
     static SHARING_REQUEST_COUNT: Cell<u32> = const { Cell::new(0) };
     static IS_RPC_THREAD: Cell<bool> = const { Cell::new(false) };
@@ -109,10 +120,37 @@ impl RpcThreads {
 
 /// Turns polling on while the calling RPC thread is busy.
 fn adapt_polling(poll_interval: Duration, connection_count: u64, elapsed: Duration) {
-    let fetches_per_s = f64::from(FETCH_COUNT.take()) / elapsed.as_secs_f64();
-    let is_busy = fetches_per_s >= MIN_POLLED_FETCHES_PER_S
+    let [fetches_per_s, disk_hits_per_s] = [&FETCH_COUNT, &DISK_HIT_COUNT]
+        .map(|count| f64::from(count.take()) / elapsed.as_secs_f64());
+    // A disk hit wakes the thread a second time.
+    let is_busy = fetches_per_s + disk_hits_per_s >= MIN_POLLED_FETCHES_PER_S
         && connection_count >= MIN_POLLED_CONNECTION_COUNT;
-    set_poll_interval(if is_busy { poll_interval } else { Duration::ZERO });
+    let is_disk_bound =
+        fetches_per_s > 0.0 && disk_hits_per_s >= MIN_DISK_HIT_SHARE * fetches_per_s;
+    READS_EARLY.set(is_disk_bound);
+    set_poll_interval(match (is_busy, is_disk_bound) {
+        (false, _) => Duration::ZERO,
+        (true, false) => poll_interval,
+        (true, true) => Duration::from_secs_f64(DISK_BATCH_FETCH_COUNT / fetches_per_s)
+            .clamp(poll_interval, MAX_DISK_INTERVAL_FACTOR * poll_interval),
+    });
+}
+
+/// Hold the result until the reads have completed.
+pub fn start_disk_hit() -> ExpectedResult {
+    DISK_HIT_COUNT.set(DISK_HIT_COUNT.get().wrapping_add(1));
+    expect_result()
+}
+
+/// Whether a `latest` fetch on the calling thread should read its rows during its barrier.
+#[inline]
+pub fn should_read_early() -> bool {
+    READS_EARLY.get()
+}
+
+/// Lasts until the next sample of the thread's load.
+pub fn suspend_early_reads() {
+    READS_EARLY.set(false);
 }
 
 #[inline]
