@@ -1,7 +1,7 @@
 //! `pennon bench table-load`: open-loop fetches of an existing table, which another program changes
 //! meanwhile. Each line of the standard input ends a phase, whose results are printed as JSON.
 //!
-//! The table's first column must be an `int64` primary key: the row id times `--key-multiplier`.
+//! The table's first column must be an `int64` primary key: the row's number times `--key-multiplier`.
 
 use std::{cell::Cell, collections::BTreeMap, rc::Rc, sync::Arc};
 
@@ -37,7 +37,10 @@ pub struct TableLoadArguments {
     /// Fetches read rows from 0 to below this, uniformly
     #[arg(long)]
     row_count: u64,
-    /// The key of a row is its row id times this, wrapping. A large odd value scatters the keys
+    /// Divides the rows into equal blocks, and gives the position of each among the row numbers
+    #[arg(long, value_delimiter = ',', default_value = "0")]
+    block_indexes: Vec<u64>,
+    /// The key of a row is its number times this, wrapping. A large odd value scatters the keys
     #[arg(long, default_value_t = 1)]
     key_multiplier: u64,
     /// Fetches a second: half by key, and half at a pinned version
@@ -61,6 +64,10 @@ pub async fn run_table_load(arguments: TableLoadArguments) -> Result<Verdict> {
     ensure!(
         rate > 0.0 && row_count > 0 && threads > 0,
         "rate, row_count and threads must be positive"
+    );
+    ensure!(
+        row_count.is_multiple_of(arguments.block_indexes.len() as u64),
+        "row_count {row_count} is no multiple of the number of block_indexes"
     );
     let (phase, clock) = (Arc::new(Mutex::default()), RunClock { origin_s: get_monotonic_s() });
     let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
@@ -104,6 +111,7 @@ async fn send_fetches(
     let latest_version: Rc<Cell<Version>> = Rc::new(pinned_version.into());
     let (timer, interval_s) = (PreciseTimer::new()?, arguments.threads as f64 / arguments.rate);
     let (mut arrival_s, mut pinned_at_s) = (clock.get_time_s(), 0.0);
+    let block_row_count = arguments.row_count / arguments.block_indexes.len() as u64;
     let permits = Arc::new(Semaphore::new(MAX_IN_FLIGHT_COUNT));
     loop {
         if arrival_s > clock.get_time_s() {
@@ -115,7 +123,11 @@ async fn send_fetches(
         }
         let ids: [u64; FETCH_ROW_COUNT] =
             std::array::from_fn(|_| rand::random_range(0..arguments.row_count));
-        let keys = ids.map(|id| id.wrapping_mul(arguments.key_multiplier));
+        let keys = ids.map(|id| {
+            let first_number =
+                arguments.block_indexes[(id / block_row_count) as usize] * block_row_count;
+            (first_number + id % block_row_count).wrapping_mul(arguments.key_multiplier)
+        });
         let version = match rand::random() {
             true => VersionSelector::Pinned(pinned_version),
             false => VersionSelector::Latest,

@@ -98,6 +98,15 @@ impl FragmentState {
             + deleted_count as usize / 8
     }
 
+    /// The memory of the row ids, the lineage and the deletions.
+    pub fn measure_sequence_bytes(&self) -> usize {
+        let Fragment { row_ids, lineage, .. } = &*self.fragment;
+        row_ids.get_heap_bytes()
+            + lineage.created_at.get_heap_bytes()
+            + lineage.last_updated_at.get_heap_bytes()
+            + self.deletions.as_ref().map_or(0, |deletions| deletions.offsets.serialized_size())
+    }
+
     pub fn is_deleted(&self, offset: u32) -> bool {
         self.deletions.as_ref().is_some_and(|deletions| deletions.offsets.contains(offset))
     }

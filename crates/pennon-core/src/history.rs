@@ -2,7 +2,7 @@
 
 mod parts;
 
-use std::sync::Arc;
+use std::{cell::LazyCell, sync::Arc};
 
 use foldhash::HashSet;
 use imbl::Vector;
@@ -317,7 +317,14 @@ pub(crate) fn check_deltas<I: Iterator<Item = Arc<Delta>>>(
     row_ids: &[RowId],
     iter_deltas: impl Fn() -> I,
 ) -> Result<()> {
-    let mut write_set = None;
+    // Concurrent appends of ascending keys then build no set.
+    let (mut write_set, bounds) = (None, LazyCell::new(|| keys.find_bounds()));
+    let may_overlap = |delta: &Arc<Delta>| {
+        delta.is_table_level()
+            || !(row_ids.is_empty() || delta.change.deleted_rows.is_empty())
+            || bounds.is_none_or(|bounds| delta.change.written_keys.intersects(bounds))
+    };
+    let iter_deltas = || iter_deltas().filter(may_overlap);
     let results = iter_deltas().map(|delta| {
         write_set
             .get_or_insert_with(|| WriteSet::new(keys, row_ids, iter_deltas()))

@@ -60,6 +60,13 @@ impl KeyList {
         self.lengths.is_empty()
     }
 
+    /// `None` unless there are keys, and all are integers.
+    pub fn find_bounds(&self) -> Option<KeyBounds> {
+        let mut bounds = self.iter().map(KeyBounds::from_key);
+        let first_bounds = bounds.next()??;
+        bounds.try_fold(first_bounds, |left, right| Some(left.join(right?)))
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> + Clone {
         let mut remainder = self.bytes.as_slice();
         self.lengths.iter().map(move |&length| {
@@ -70,6 +77,7 @@ impl KeyList {
     }
 
     /// Appends a key taken from another list.
+    #[inline]
     pub fn push_encoded(&mut self, key: &[u8]) {
         self.bytes.extend_from_slice(key);
         self.lengths.push(key.len() as u32);
@@ -80,6 +88,7 @@ impl KeyList {
         self.lengths.extend_from_slice(&other.lengths);
     }
 
+    #[inline]
     pub fn push_integer(&mut self, value: impl Into<i128>) {
         self.push_encoded(IntegerKey::new(value.into()).as_bytes());
     }
@@ -96,6 +105,30 @@ impl<'a> FromIterator<&'a [u8]> for KeyList {
         let mut list = Self::default();
         encoded_keys.into_iter().for_each(|key| list.push_encoded(key));
         list
+    }
+}
+
+/// The lowest and the highest of some integer keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyBounds {
+    pub lowest: i128,
+    pub highest: i128,
+}
+
+impl KeyBounds {
+    #[inline]
+    pub(crate) fn from_key(key: &[u8]) -> Option<Self> {
+        decode_integer_key(key).map(|value| Self { lowest: value, highest: value })
+    }
+
+    #[inline]
+    #[must_use]
+    pub fn join(self, other: Self) -> Self {
+        Self { lowest: self.lowest.min(other.lowest), highest: self.highest.max(other.highest) }
+    }
+
+    pub fn intersects(self, other: Self) -> bool {
+        self.lowest <= other.highest && other.lowest <= self.highest
     }
 }
 
@@ -122,10 +155,18 @@ impl IntegerKey {
 }
 
 /// The value of an encoded integer key.
+#[inline]
 pub fn decode_integer_key(key: &[u8]) -> Option<i128> {
     let (&INTEGER_TAG, value) = key.split_first()? else { return None };
-    let push_byte = |zigzag: u128, byte: &u8| zigzag << 8 | u128::from(*byte);
-    let zigzag = (value.len() <= 16).then(|| value.iter().rev().fold(0, push_byte))?;
+    let zigzag = match (value.len(), value.first_chunk().zip(value.last_chunk())) {
+        (17.., _) => return None,
+        // Two loads that may overlap replace a loop over the bytes.
+        (length @ ..=8, Some((low, high))) => {
+            let (low, high) = (u32::from_le_bytes(*low), u32::from_le_bytes(*high));
+            (u64::from(low) | u64::from(high) << (8 * (length - 4))).into()
+        }
+        _ => value.iter().rfold(0, |zigzag, byte| zigzag << 8 | u128::from(*byte)),
+    };
     Some((zigzag >> 1) as i128 ^ -((zigzag & 1) as i128))
 }
 
@@ -139,5 +180,20 @@ pub fn format_key(key: &[u8]) -> String {
     match decode_integer_key(key) {
         Some(value) => value.to_string(),
         None => String::from_utf8_lossy(key.get(1..).unwrap_or_default()).into_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn integer_of_every_length_is_decoded(value: i128, shift in 0..128) {
+            let value = value >> shift;
+            prop_assert_eq!(decode_integer_key(IntegerKey::new(value).as_bytes()), Some(value));
+        }
     }
 }

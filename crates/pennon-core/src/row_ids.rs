@@ -114,6 +114,12 @@ impl RowIdSequence {
         self.row_count
     }
 
+    pub fn get_heap_bytes(&self) -> usize {
+        self.runs.as_deref().map_or(0, |runs| {
+            size_of::<Runs>() + size_of_val(&runs.blocks[..]) + size_of_val(&runs.starts[..])
+        })
+    }
+
     /// Whether the row ids ascend, which makes [`Self::find_offset`] fast.
     pub fn is_sorted(&self) -> bool {
         !self.is_unsorted

@@ -58,6 +58,12 @@ impl VersionSequence {
         self.row_count
     }
 
+    pub fn get_heap_bytes(&self) -> usize {
+        self.earlier_runs.as_deref().map_or(0, |runs| {
+            size_of::<EncodedRuns>() + runs.bytes.len() + size_of_val(&runs.block_starts[..])
+        })
+    }
+
     pub fn get_version(&self, offset: u32) -> Option<Version> {
         self.find_run(offset).map(|(_, version)| version)
     }

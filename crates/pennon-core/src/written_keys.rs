@@ -5,7 +5,7 @@ use std::ops::{Deref, Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyList, decode_integer_key, keys::IntegerKey};
+use crate::{KeyBounds, KeyList, decode_integer_key, keys::IntegerKey};
 
 /// Runs must have this many keys on average.
 const MIN_MEAN_RUN_LENGTH: usize = 32;
@@ -57,6 +57,28 @@ impl WrittenKeys {
         self.list.get_size_bytes() + size_of_val(&*self.runs)
     }
 
+    /// Whether [`Self::find_integer_bounds`] takes time for more than `key_count` keys.
+    pub fn lists_more_than(&self, key_count: usize) -> bool {
+        self.list.len() > key_count
+    }
+
+    /// Of those keys that are integers.
+    pub fn find_integer_bounds(&self) -> Option<KeyBounds> {
+        self.iter_bounds().reduce(KeyBounds::join)
+    }
+
+    /// Whether one of the keys is an integer within `bounds`.
+    pub(crate) fn intersects(&self, bounds: KeyBounds) -> bool {
+        self.iter_bounds().any(|it| it.intersects(bounds))
+    }
+
+    /// Those of each run, and of each listed integer.
+    fn iter_bounds(&self) -> impl Iterator<Item = KeyBounds> {
+        let runs =
+            self.iter_runs().map(|run| KeyBounds { lowest: run.start, highest: run.end - 1 });
+        runs.chain(self.list.iter().filter_map(KeyBounds::from_key))
+    }
+
     /// Those that are not part of a run.
     pub(crate) fn get_listed_keys(&self) -> &KeyList {
         &self.list
@@ -80,7 +102,7 @@ fn find_runs(keys: &KeyList) -> Option<Vec<(i64, u32)>> {
     let mut runs = Vec::<(i64, u32)>::new();
     for key in keys.iter() {
         // A key with trailing zero bytes is another key than its value's.
-        let value = decode_integer_key(key).filter(|it| IntegerKey::new(*it).as_bytes() == key)?;
+        let value = decode_integer_key(key).filter(|_| key.len() == 1 || key.last() != Some(&0))?;
         let is_run_affordable = runs.len() < keys.len() / MIN_MEAN_RUN_LENGTH;
         match runs.last_mut() {
             Some((first_value, length))

@@ -216,13 +216,64 @@ impl DirectoryBuilder {
         let mut buckets = self.buckets.into_iter();
         let extents = self.directory.iter_extent_keys().map(move |extent_key| {
             let (mut data, mut offsets) = (Vec::new(), vec![0]);
-            for mut bucket in buckets.by_ref().take(EXTENT_BUCKET_COUNT as usize) {
-                bucket.sort_unstable();
-                data.extend(bucket.into_iter().flat_map(u32::to_le_bytes));
+            for bucket in buckets.by_ref().take(EXTENT_BUCKET_COUNT as usize) {
+                let start = data.len();
+                data.resize(start + size_of_val(&bucket[..]), 0);
+                sort_entries(&bucket, data[start..].as_chunks_mut().0);
                 offsets.push(data.len() as u32);
             }
             (extent_key, Records { data: data.into(), offsets })
         });
         (self.directory, extents)
+    }
+}
+
+/// The highest bits of `entries` are uniform. So a counting sort by them leaves each entry close to
+/// its position, and an insertion sort takes linear time.
+fn sort_entries(entries: &[u32], output: &mut [[u8; 4]]) {
+    const PREFIX_BITS: u32 = 10;
+    /// More entries with one prefix are repeats of one key, or were chosen to collide.
+    const MAX_PREFIX_COUNT: u32 = 32;
+    let get_prefix = |entry: u32| (entry >> (u32::BITS - PREFIX_BITS)) as usize;
+    let mut positions = [0; 1 << PREFIX_BITS];
+    for &entry in entries {
+        positions[get_prefix(entry)] += 1;
+    }
+    let (mut end, mut max_count) = (0, 0);
+    for position in &mut positions {
+        max_count = max_count.max(*position);
+        end += std::mem::replace(position, end);
+    }
+    for &entry in entries {
+        let position = &mut positions[get_prefix(entry)];
+        output[*position as usize] = entry.to_le_bytes();
+        *position += 1;
+    }
+    if max_count > MAX_PREFIX_COUNT {
+        return output.sort_unstable_by_key(|entry| u32::from_le_bytes(*entry));
+    }
+    for mut index in 1..output.len() {
+        while index > 0 && u32::from_le_bytes(output[index - 1]) > u32::from_le_bytes(output[index])
+        {
+            output.swap(index - 1, index);
+            index -= 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uniform_and_colliding_entries_are_sorted() {
+        for (count, mask) in [(0, 0), (1, u32::MAX), (600, u32::MAX), (600, 0x0040_00FF)] {
+            let build_entry = |it: u32| xxhash_rust::xxh3::xxh3_64(&it.to_le_bytes()) as u32 & mask;
+            let mut entries = Vec::from_iter((0..count).map(build_entry));
+            let mut output = vec![[0; 4]; entries.len()];
+            sort_entries(&entries, &mut output);
+            entries.sort_unstable();
+            assert!(output.into_iter().map(u32::from_le_bytes).eq(entries));
+        }
     }
 }

@@ -12,7 +12,9 @@ use pennon_core::{
 };
 use smallvec::SmallVec;
 
-use crate::{KeyDigest, KeyHit, LocatedRows, RowLocator, resident_keys::ResidentKeys};
+use crate::{
+    KeyDigest, KeyHit, LocatedRows, RowLocator, key_ranges::KeyRanges, resident_keys::ResidentKeys,
+};
 
 /// The fragments of a larger commit start as paged, so that applying it takes no time for each key.
 pub const MAX_INLINE_KEY_COUNT: usize = 1024;
@@ -59,6 +61,8 @@ pub(crate) struct PagingState {
     pub is_paging_compactions: bool,
     /// `is_paging_compactions` does not apply to a smaller fragment.
     pub min_paged_row_count: u32,
+    /// `None` unless the index has seen the keys of all rows of the head.
+    pub key_ranges: Option<KeyRanges>,
     /// The resident keys after the last sweep.
     swept_key_count: usize,
 }
@@ -73,6 +77,7 @@ impl KeyIndex {
             paging: Box::default(),
         };
         index.page_live_fragments(locator);
+        index.paging.key_ranges = (locator.get_live_row_count() == 0).then(KeyRanges::default);
         index
     }
 
@@ -119,6 +124,11 @@ impl KeyIndex {
         let new_fragments = locator.iter_new_fragments(delta);
         let row_count = count_live_rows(new_fragments.clone());
         let has_keys = change.written_keys.len() >= row_count;
+        let is_bounded = has_keys && !change.written_keys.lists_more_than(MAX_INLINE_KEY_COUNT);
+        match &mut self.paging.key_ranges {
+            Some(ranges) if is_bounded => ranges.add_keys(&change.written_keys),
+            ranges => *ranges = None,
+        }
         let iter_new_rows = || {
             let rows = new_fragments.clone().flat_map(FragmentState::iter_live_rows);
             change.written_keys.iter().zip(rows.map(|row| row.1))
@@ -226,6 +236,7 @@ impl KeyIndex {
     pub fn get_size_bytes(&self) -> usize {
         self.get_resident_bytes()
             + size_of::<PagingState>()
+            + self.paging.key_ranges.as_ref().map_or(0, KeyRanges::get_size_bytes)
             + self.paging.fragments.len() * 2 * size_of::<(FragmentId, PagedFragment)>()
     }
 

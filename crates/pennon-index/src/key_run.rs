@@ -22,6 +22,8 @@ const MAX_SLICED_RUN_ROW_COUNT: u32 = 1 << 20;
 const BUCKET_ROW_COUNT: u32 = 48;
 const INTEGER_TAG: u8 = 0;
 const HASH_TAG: u8 = 1;
+const INTEGER_ENTRY_BYTES: usize = 11;
+const HASH_ENTRY_BYTES: usize = 19;
 
 /// The contents of an extent: record `i` is `data[offsets[i]..offsets[i + 1]]`.
 #[derive(Clone, Debug)]
@@ -107,26 +109,51 @@ impl KeyRun {
     /// Encodes the keys of the run's rows, each with its offset in the fragment. A row that no
     /// version reads may be left out, and one of another slice must be.
     pub fn encode_keys(&self, keys: impl Iterator<Item = (KeyDigest, u32)>) -> Records {
+        let mut entries = Vec::new();
+        keys.for_each(|(key, offset)| self.push_entry(&mut entries, key, offset));
+        self.sort_entries(&entries)
+    }
+
+    #[inline]
+    fn push_entry(&self, entries: &mut Vec<u8>, key: KeyDigest, offset: u32) {
+        assert!(self.offsets.contains(&offset), "offset {offset} is outside the run");
+        let (tag, words, length) = match key {
+            KeyDigest::Integer(value) => (INTEGER_TAG, [value as u64, 0], INTEGER_ENTRY_BYTES),
+            KeyDigest::Hash(words) => (HASH_TAG, words, HASH_ENTRY_BYTES),
+        };
+        let [low_byte, middle_byte, high_byte, _] = (offset - self.offsets.start).to_le_bytes();
+        let end = entries.len() + length;
+        // Copies of constant length need no call.
+        entries.extend_from_slice(&[tag | high_byte << 1, low_byte, middle_byte]);
+        entries.extend_from_slice(&words[0].to_le_bytes());
+        entries.extend_from_slice(&words[1].to_le_bytes());
+        entries.truncate(end);
+    }
+
+    /// A counting sort by bucket.
+    fn sort_entries(&self, mut entries: &[u8]) -> Records {
         let buckets = self.get_buckets();
-        let mut entries: Vec<_> = keys
-            .map(|(key, offset)| (buckets.select_bucket(key.get_hash()), offset, key))
-            .collect();
-        entries.sort_unstable_by_key(|entry| (entry.0, entry.1));
-        let (mut data, mut offsets) = (Vec::with_capacity(19 * entries.len()), vec![0]);
-        let mut entries = entries.into_iter().peekable();
-        for bucket_index in 0..buckets.count {
-            while let Some((_, offset, key)) = entries.next_if(|entry| entry.0 == bucket_index) {
-                assert!(self.offsets.contains(&offset), "offset {offset} is outside the run");
-                let (tag, words) = match &key {
-                    KeyDigest::Integer(value) => (INTEGER_TAG, &[*value as u64][..]),
-                    KeyDigest::Hash(words) => (HASH_TAG, &words[..]),
-                };
-                let index = offset - self.offsets.start;
-                data.push(tag | (index >> 16 << 1) as u8);
-                data.extend((index as u16).to_le_bytes());
-                words.iter().for_each(|word| data.extend(word.to_le_bytes()));
-            }
-            offsets.push(data.len() as u32);
+        let mut offsets = vec![0; buckets.count as usize + 1];
+        let mut bucket_indexes = Vec::with_capacity(entries.len() / INTEGER_ENTRY_BYTES);
+        for (key, _) in self.decode_keys(entries) {
+            let bucket_index = buckets.select_bucket(key.get_hash());
+            offsets[bucket_index as usize + 1] += match key {
+                KeyDigest::Integer(_) => INTEGER_ENTRY_BYTES as u32,
+                KeyDigest::Hash(_) => HASH_ENTRY_BYTES as u32,
+            };
+            bucket_indexes.push(bucket_index);
+        }
+        (1..offsets.len()).for_each(|index| offsets[index] += offsets[index - 1]);
+        let (mut data, mut positions) = (vec![0; entries.len()], offsets.clone());
+        for bucket_index in bucket_indexes {
+            let position = &mut positions[bucket_index as usize];
+            let output = &mut data[*position as usize..];
+            let length = match entries[0] & 1 {
+                INTEGER_TAG => copy_entry::<INTEGER_ENTRY_BYTES>(entries, output),
+                _ => copy_entry::<HASH_ENTRY_BYTES>(entries, output),
+            };
+            *position += length as u32;
+            entries = &entries[length..];
         }
         Records { data: data.into(), offsets }
     }
@@ -138,16 +165,17 @@ impl KeyRun {
         keys: impl Iterator<Item = (KeyDigest, u32)>,
     ) -> impl Iterator<Item = (Self, Records)> + Send {
         let mut groups = vec![Vec::new(); KeySlice::COUNT];
-        for entry @ (key, _) in keys {
+        let capacity_bytes = self.get_key_count() as usize * (INTEGER_ENTRY_BYTES + 1);
+        slices.iter().for_each(|slice| groups[slice.get_index()].reserve(capacity_bytes));
+        for (key, offset) in keys {
             let slice = key.get_slice();
             if slices.contains(slice) {
-                groups[slice.get_index()].push(entry);
+                self.push_entry(&mut groups[slice.get_index()], key, offset);
             }
         }
         slices.iter().map(move |slice| {
             let run = self.select_slice(slice);
-            let records =
-                run.encode_keys(std::mem::take(&mut groups[slice.get_index()]).into_iter());
+            let records = run.sort_entries(&std::mem::take(&mut groups[slice.get_index()]));
             (run, records)
         })
     }
@@ -173,6 +201,13 @@ impl KeyRun {
             Some((key, first_offset + u32::from_le_bytes([low_byte, high_byte, tag >> 1, 0])))
         })
     }
+}
+
+/// Returns `LENGTH`.
+#[inline]
+fn copy_entry<const LENGTH: usize>(entries: &[u8], output: &mut [u8]) -> usize {
+    output[..LENGTH].copy_from_slice(&entries[..LENGTH]);
+    LENGTH
 }
 
 /// The hash buckets of a run or a directory.

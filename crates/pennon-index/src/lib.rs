@@ -10,6 +10,7 @@ mod key_index;
 mod key_lookup;
 mod key_map;
 mod key_probe;
+mod key_ranges;
 mod key_run;
 mod layout;
 mod location_map;

@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use pennon_core::{
-    Delta, Fragment, FragmentId, FragmentState, KeyList, Operation, RowId, TableDefinition,
-    TableState, Version,
+    Delta, Fragment, FragmentId, FragmentState, KeyBounds, KeyList, Operation, RowId,
+    TableDefinition, TableState, Version,
 };
 use smallvec::SmallVec;
 
@@ -184,6 +184,12 @@ impl RowIndex {
             return Err(IndexGap::KeysNotResident);
         }
         Ok(rows)
+    }
+
+    /// True only if the head has no key within `bounds`. It reads no key.
+    pub fn excludes_keys(&self, bounds: KeyBounds) -> bool {
+        let ranges = self.keys.as_ref().and_then(|keys| keys.paging.key_ranges.as_ref());
+        ranges.is_some_and(|ranges| !ranges.intersects(bounds))
     }
 
     /// Locates keys from RAM and from the runs that `lookup` has probed. After

@@ -16,14 +16,16 @@ const SEED_COUNT_VARIABLE: &str = "PENNON_INDEX_SEED_COUNT";
 fn index_gives_the_rows_of_every_version_under_eviction_and_restarts() {
     let seed_count = std::env::var(SEED_COUNT_VARIABLE).map_or(24, |count| count.parse().unwrap());
     let (mut repeated_probe_count, mut incomplete_directory_count) = (0, 0);
+    let mut excluded_key_count = 0;
     for seed in 0..seed_count {
         println!("seed {seed}");
         let mut simulation = Simulation::new(seed, seed % 4 != 0);
         (0..300).for_each(|_| simulation.run_step());
+        excluded_key_count += simulation.excluded_key_count;
         repeated_probe_count += simulation.repeated_probe_count;
         incomplete_directory_count += simulation.cache.lock().unwrap().incomplete_directory_count;
     }
-    assert!(repeated_probe_count > 0 && incomplete_directory_count > 0);
+    assert!(repeated_probe_count > 0 && incomplete_directory_count > 0 && excluded_key_count > 0);
 }
 
 #[test]

@@ -30,6 +30,7 @@ pub struct Simulation {
     maintenance: Maintenance,
     /// The lookups that probed runs more than once.
     pub repeated_probe_count: usize,
+    pub excluded_key_count: usize,
     /// A version that is a multiple of this truncates the index. 0 matches none.
     pub truncation_interval: u64,
 }
@@ -44,6 +45,7 @@ impl Simulation {
             cache: Mutex::default(),
             maintenance: Maintenance::Idle,
             repeated_probe_count: 0,
+            excluded_key_count: 0,
             truncation_interval: 0,
         }
     }
@@ -88,6 +90,7 @@ impl Simulation {
         let is_head = self.random.random_bool(0.3);
         self.check_keys(Some(version).filter(|_| !is_head));
         self.check_row_ids();
+        self.check_excluded_keys();
         if self.random.random_bool(0.1) {
             let version = Version(self.random.random_range(1..=self.index.get_version().0));
             self.check_snapshot(version, &Vec::from_iter(0..KEY_COUNT));
@@ -299,6 +302,16 @@ impl Simulation {
         }
         if let Ok(rows) = self.index.locate_keys(&encode_keys(keys), version) {
             assert!(self.read_rows(&rows) == expected_rows, "resident keys at version {version}");
+        }
+    }
+
+    fn check_excluded_keys(&mut self) {
+        let rows = &self.table.rows_by_version[&self.index.get_version()];
+        for key in 0..KEY_COUNT {
+            if encode_keys([key]).find_bounds().is_some_and(|it| self.index.excludes_keys(it)) {
+                assert!(!rows.contains_key(&key), "key {key} is present");
+                self.excluded_key_count += 1;
+            }
         }
     }
 

@@ -18,8 +18,8 @@ use super::{KeyEntries, PageStore, RowSource, convert_to_extent, key_pages::sele
 pub const MIN_SLICED_ROW_COUNT: u32 = 8192;
 /// The whole runs that one build loads at a time.
 const RUN_LOAD_CONCURRENCY: usize = 8;
-/// The memory of a row while its runs are cut: its entry in a whole run, and its decoded key.
-const SLICING_BYTES_PER_ROW: usize = 52;
+/// The memory of a row while its runs are cut: its entries in a whole run and in its slice.
+const SLICING_BYTES_PER_ROW: usize = 40;
 
 /// Builds of different slices of the same rows take the same lock, and the first makes all of them.
 /// The number of locks bounds their memory.

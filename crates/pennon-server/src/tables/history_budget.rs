@@ -31,12 +31,15 @@ pub(super) struct MemoryUsage {
     pub total_bytes: usize,
     /// The part that forgetting all past versions would free.
     pub history_bytes: usize,
+    /// The part that the fragments of the heads take, as they do on each catalog node.
+    pub fragment_bytes: usize,
 }
 
 impl std::ops::AddAssign for MemoryUsage {
     fn add_assign(&mut self, other: Self) {
         self.total_bytes += other.total_bytes;
         self.history_bytes += other.history_bytes;
+        self.fragment_bytes += other.fragment_bytes;
     }
 }
 
@@ -119,7 +122,8 @@ struct UsageEstimate {
 
 impl UsageEstimate {
     fn add_history_bytes(&mut self, size_bytes: usize) {
-        self.usage += MemoryUsage { total_bytes: size_bytes, history_bytes: size_bytes };
+        self.usage +=
+            MemoryUsage { total_bytes: size_bytes, history_bytes: size_bytes, fragment_bytes: 0 };
         self.added_history_bytes += size_bytes;
     }
 }

@@ -69,6 +69,16 @@ impl TableRegistry {
         table: &Arc<Table>,
         rows: &RowSelector,
     ) -> Result<(Version, Vec<Option<DeletedRow>>)> {
+        if let RowSelector::Keys(keys) = rows
+            && let Some(bounds) = keys.find_bounds()
+        {
+            let index =
+                table.wait_for_index(table.select_version(VersionSelector::Latest)?).await?;
+            let exclude_keys = |it: &RowIndex| it.excludes_keys(bounds).then(|| it.get_version());
+            if let Some(version) = index.read(exclude_keys).await {
+                return Ok((version, vec![None; keys.len()]));
+            }
+        }
         for _ in 0..MAX_PROBE_COUNT {
             let version = table.select_version(VersionSelector::Latest)?;
             let Some(row_ids) = self.resolve_foreign_keys(table, rows, version).boxed().await?

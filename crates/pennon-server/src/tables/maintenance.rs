@@ -81,6 +81,7 @@ impl TableRegistry {
             self.table_memory.set_measured_usage(usage);
             gauge!("pennon_open_tables").set(tables.len() as f64);
             gauge!("pennon_index_bytes").set(usage.total_bytes as f64);
+            gauge!("pennon_fragment_bytes").set(usage.fragment_bytes as f64);
             gauge!("pennon_history_bytes").set(usage.history_bytes as f64);
             gauge!("pennon_history_retention_seconds").set(limits.pin_retention.as_secs_f64());
             record_cache_metrics(&statistics);

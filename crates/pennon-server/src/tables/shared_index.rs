@@ -88,7 +88,11 @@ impl SharedRowIndex {
         let mut entry = self.paged_runs.lock();
         entry.take_if(|entry| entry.1.get_revision() < revision);
         let run_bytes = entry.as_ref().map_or(0, |entry| entry.1.get_size_bytes());
-        MemoryUsage { total_bytes: size_of::<Self>() + index_bytes + run_bytes, history_bytes }
+        MemoryUsage {
+            total_bytes: size_of::<Self>() + index_bytes + run_bytes,
+            history_bytes,
+            fragment_bytes: 0,
+        }
     }
 
     #[inline]

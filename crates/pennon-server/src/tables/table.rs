@@ -12,7 +12,9 @@ use std::{
 
 use arc_swap::{ArcSwap, ArcSwapOption, Guard};
 use parking_lot::Mutex;
-use pennon_core::{Error, Result, TableDefinition, TableHistory, TableId, TableState, Version};
+use pennon_core::{
+    Error, FragmentState, Result, TableDefinition, TableHistory, TableId, TableState, Version,
+};
 use pennon_index::{FRAGMENT_BYTES, FragmentPages, have_same_rows};
 use tokio::sync::Notify;
 
@@ -368,8 +370,10 @@ impl Table {
 
     /// An estimate.
     pub(super) async fn measure_memory(&self) -> MemoryUsage {
-        let (delta_bytes, fragment_count) = self
-            .read_history(|history| (history.get_size_bytes(), history.get_head().fragments.len()));
+        let (delta_bytes, head) =
+            self.read_history(|history| (history.get_size_bytes(), history.get_head().clone()));
+        let measure_fragment = |it: &FragmentState| FRAGMENT_BYTES + it.measure_sequence_bytes();
+        let fragment_bytes = head.fragments.values().map(measure_fragment).sum();
         let mut history_bytes = delta_bytes + self.snapshots.get_size_bytes();
         for index in self.list_old_indexes() {
             history_bytes += index.measure_memory().await.total_bytes;
@@ -379,9 +383,10 @@ impl Table {
         let head_bytes = size_of::<Self>()
             + STATE_BYTES
             + schema_bytes
-            + fragment_count * FRAGMENT_BYTES
+            + fragment_bytes
             + self.keys.directories.get_size_bytes();
-        let mut usage = MemoryUsage { total_bytes: head_bytes + history_bytes, history_bytes };
+        let mut usage =
+            MemoryUsage { total_bytes: head_bytes + history_bytes, history_bytes, fragment_bytes };
         if let Some(index) = self.head_index.load_full() {
             usage += index.measure_memory().await;
         }

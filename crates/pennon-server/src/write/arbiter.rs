@@ -16,7 +16,7 @@ use std::{
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use pennon_core::{KeyList, NewFragment, RowId, Version};
+use pennon_core::{KeyBounds, KeyList, NewFragment, RowId, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::{
@@ -31,6 +31,8 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_REJECTION_DELAY: Duration = Duration::from_secs(1);
 /// A larger write does not enter the queues of its keys, and is compared with every other write.
 const MAX_QUEUED_HASH_COUNT: usize = 4096;
+/// Two lists of hashes are compared by a merge up to this ratio of their sizes, else by searches.
+const MAX_MERGED_SIZE_RATIO: usize = 16;
 /// The capacity of a map that outlasts a burst.
 const IDLE_CAPACITY: usize = 16;
 
@@ -38,29 +40,59 @@ const IDLE_CAPACITY: usize = 16;
 /// Each further byte lowers the number of keys that fit a node's memory.
 pub type KeyHash = [u8; 5];
 
-/// The sorted, distinct hashes of a write's keys or row ids. A collision only delays a write.
+/// The hashes of a write's keys or row ids. A collision only delays a write.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct KeyHashes(Vec<KeyHash>);
+pub struct KeyHashes(
+    /// Distinct, and ascending by [`get_hash_value`].
+    Vec<KeyHash>,
+    /// Of a bulk write of integer keys alone.
+    #[serde(skip)]
+    Option<Box<KeyBounds>>,
+);
+
+#[inline]
+fn get_hash_value(&[first_byte, ref remainder @ ..]: &KeyHash) -> u64 {
+    u64::from(u32::from_le_bytes(*remainder)) << 8 | u64::from(first_byte)
+}
 
 impl KeyHashes {
     pub fn new(keys: &KeyList, row_ids: &[RowId]) -> Self {
         let row_hashes = row_ids.iter().map(|row_id| xxh3_64(&row_id.0.to_le_bytes()));
         let hashes = keys.iter().map(xxh3_64).chain(row_hashes);
-        let mut hashes: Vec<KeyHash> =
-            hashes.map(|hash| [0, 8, 16, 24, 32].map(|shift| (hash >> shift) as u8)).collect();
-        hashes.sort_unstable();
+        let mut hashes: Vec<KeyHash> = hashes.map(|it| it.to_le_bytes().as_chunks().0[0]).collect();
+        hashes.sort_unstable_by_key(get_hash_value);
         hashes.dedup();
-        Self(hashes)
+        let has_bounds = hashes.len() > MAX_QUEUED_HASH_COUNT && row_ids.is_empty();
+        Self(hashes, has_bounds.then(|| keys.find_bounds()).flatten().map(Box::new))
     }
 
     fn is_bulk(&self) -> bool {
         self.0.len() > MAX_QUEUED_HASH_COUNT
     }
 
+    /// It runs under the arbiter's lock, for each pair of concurrent bulk writes.
     fn intersects(&self, other: &Self) -> bool {
-        let (smaller, larger) =
-            if self.0.len() <= other.0.len() { (self, other) } else { (other, self) };
-        smaller.0.iter().any(|hash| larger.0.binary_search(hash).is_ok())
+        if matches!((&self.1, &other.1), (Some(left), Some(right)) if !left.intersects(**right)) {
+            return false;
+        }
+        let [mut smaller, mut larger] = [&self.0[..], &other.0[..]];
+        if smaller.len() > larger.len() {
+            std::mem::swap(&mut smaller, &mut larger);
+        }
+        if smaller.len() < larger.len() / MAX_MERGED_SIZE_RATIO {
+            let is_shared = |it| larger.binary_search_by_key(&it, get_hash_value).is_ok();
+            return smaller.iter().map(get_hash_value).any(is_shared);
+        }
+        let (mut left_index, mut right_index) = (0, 0);
+        while let (Some(left), Some(right)) = (smaller.get(left_index), larger.get(right_index)) {
+            let (left, right) = (get_hash_value(left), get_hash_value(right));
+            if left == right {
+                return true;
+            }
+            left_index += usize::from(left < right);
+            right_index += usize::from(left > right);
+        }
+        false
     }
 }
 
@@ -132,13 +164,13 @@ impl KeyArbiter {
         previous_number: Option<SequenceNumber>,
     ) -> KeyClaim {
         let mut state = self.0.lock();
-        let is_own_reservation = |number: &_| {
+        let is_own_reservation = |number: &SequenceNumber| {
             state.reservations.contains(&(writer_id, *number))
                 && matches!(state.claims[number].status, Status::Reserved { min_base_version, .. }
                     if base_version.is_none_or(|version| version >= min_base_version))
         };
         // A writer may have several reservations on a key, and then other keys tell them apart.
-        let reservation = (state.iter_overlaps(&key_hashes).filter(is_own_reservation))
+        let reservation = (state.iter_overlaps(&key_hashes, is_own_reservation))
             .min_by_key(|number| (state.claims[number].key_hashes.0 != key_hashes.0, *number));
         let previous_claim = reservation.map(|number| state.remove_claim(number));
         // The number may be from an earlier arbiter of the table.
@@ -181,20 +213,37 @@ impl State {
         self.last_id
     }
 
-    /// The claims that share a key with `hashes`. One may be repeated.
-    fn iter_overlaps(&self, hashes: &KeyHashes) -> impl Iterator<Item = SequenceNumber> {
-        let queues = hashes.0.iter().filter_map(|hash| self.queues.get(hash));
-        queues.flatten().copied().chain(self.iter_bulk_overlaps(hashes))
+    /// The claims that are `is_selected` and share a key with `hashes`. One may be repeated.
+    fn iter_overlaps(
+        &self,
+        hashes: &KeyHashes,
+        is_selected: impl Fn(&SequenceNumber) -> bool + Copy,
+    ) -> impl Iterator<Item = SequenceNumber> {
+        let numbers = self.iter_queues(hashes).flatten().copied().filter(is_selected);
+        numbers.chain(self.iter_bulk_overlaps(hashes, is_selected))
     }
 
     /// As [`Self::iter_overlaps`], with only the first claim of each queue.
-    fn iter_first_overlaps(&self, hashes: &KeyHashes) -> impl Iterator<Item = SequenceNumber> {
-        let queues = hashes.0.iter().filter_map(|hash| self.queues.get(hash));
-        queues.map(|queue| queue[0]).chain(self.iter_bulk_overlaps(hashes))
+    fn iter_first_overlaps(
+        &self,
+        hashes: &KeyHashes,
+        is_selected: impl Fn(&SequenceNumber) -> bool + Copy,
+    ) -> impl Iterator<Item = SequenceNumber> {
+        let numbers = self.iter_queues(hashes).map(|queue| queue[0]).filter(is_selected);
+        numbers.chain(self.iter_bulk_overlaps(hashes, is_selected))
     }
 
-    fn iter_bulk_overlaps(&self, hashes: &KeyHashes) -> impl Iterator<Item = SequenceNumber> {
-        let numbers = self.bulk_claims.iter().copied();
+    fn iter_queues(&self, hashes: &KeyHashes) -> impl Iterator<Item = &[SequenceNumber]> {
+        let hashes = if self.queues.is_empty() { &[] } else { &hashes.0[..] };
+        hashes.iter().filter_map(|hash| Some(&self.queues.get(hash)?[..]))
+    }
+
+    fn iter_bulk_overlaps(
+        &self,
+        hashes: &KeyHashes,
+        is_selected: impl Fn(&SequenceNumber) -> bool,
+    ) -> impl Iterator<Item = SequenceNumber> {
+        let numbers = self.bulk_claims.iter().copied().filter(is_selected);
         numbers.filter(|number| self.claims[number].key_hashes.intersects(hashes))
     }
 
@@ -249,10 +298,11 @@ impl State {
                 wakeup.notify_one();
             }
         };
-        for queue in hashes.0.iter().filter_map(|hash| self.queues.get(hash)) {
+        for queue in self.iter_queues(hashes) {
             queue.iter().enumerate().for_each(|(index, &number)| wake_waiter(number, index == 0));
         }
-        self.iter_bulk_overlaps(hashes).for_each(|number| wake_waiter(number, true));
+        let is_waiting = |number: &_| matches!(self.claims[number].status, Status::Waiting { .. });
+        self.iter_bulk_overlaps(hashes, is_waiting).for_each(|number| wake_waiter(number, true));
     }
 }
 
@@ -305,7 +355,10 @@ impl KeyClaim {
         let (mut state, number) = (self.arbiter.0.lock(), self.sequence_number);
         let Claim { key_hashes, status, .. } = &state.claims[&number];
         let is_blocked = !matches!(status, Status::Locked)
-            && state.iter_first_overlaps(key_hashes).any(|other| state.is_ahead(other, number));
+            && state
+                .iter_first_overlaps(key_hashes, |it| state.is_ahead(*it, number))
+                .next()
+                .is_some();
         match &mut state.claims.get_mut(&number).expect("the claim exists").status {
             Status::Waiting { is_retry, wakeup } if is_blocked => {
                 Some((wakeup.get_or_insert_default().clone(), *is_retry))
@@ -355,6 +408,27 @@ mod tests {
 
     fn try_lock(claim: &mut KeyClaim) -> bool {
         claim.try_lock().is_none()
+    }
+
+    #[test]
+    fn bulk_writes_intersect_exactly_if_they_share_a_key() {
+        let hash_keys = |first: i64, step: i64, count: i64| {
+            let mut keys = KeyList::default();
+            (0..count).for_each(|index| keys.push_integer(first + step * index));
+            KeyHashes::new(&keys, &[])
+        };
+        let even_keys = hash_keys(0, 2, 5000);
+        for (first, step, count, expected) in [
+            (1, 2, 5000, false),
+            (9998, 1, 5000, true),
+            (9999, 1, 5000, false),
+            (-4999, 1, 5000, true),
+            (77, 1, 1, false),
+            (77, 1, 2, true),
+        ] {
+            let keys = hash_keys(first, step, count);
+            assert_eq!([keys.intersects(&even_keys), even_keys.intersects(&keys)], [expected; 2]);
+        }
     }
 
     #[test]

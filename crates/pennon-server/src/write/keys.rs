@@ -1,7 +1,9 @@
 //! The primary keys of one write, which may be millions.
 
 use foldhash::HashSet;
-use pennon_core::{KeyList, Result, ensure, error, format_key, limits::MAX_COMMIT_KEY_COUNT};
+use pennon_core::{
+    KeyList, Result, decode_integer_key, ensure, error, format_key, limits::MAX_COMMIT_KEY_COUNT,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// What a commit holds for each key beside copies of its bytes: lengths, and a hash for the lock.
@@ -70,12 +72,19 @@ pub fn remove_repeated_keys(keys: &KeyList) -> KeyList {
 /// Returns a function that tells whether it has seen a key of `keys` before. It remembers only the
 /// keys whose hash repeats, since a set of all would take 34 bytes for each.
 fn build_repeat_test<'a>(keys: &KeyList) -> impl FnMut(&'a [u8]) -> bool + use<'a> {
-    let mut hashes: Vec<u64> = keys.iter().map(xxh3_64).collect();
+    let are_ascending_integers =
+        keys.iter().map(decode_integer_key).is_sorted_by(|left, right| left < right);
+    let hashed_count = if are_ascending_integers { 0 } else { keys.len() };
+    let mut hashes: Vec<u64> = keys.iter().take(hashed_count).map(xxh3_64).collect();
     hashes.sort_unstable();
     let runs = hashes.chunk_by(u64::eq).filter(|run| run.len() > 1);
     let repeated_hashes: Vec<u64> = runs.map(|run| run[0]).collect();
     let mut seen_keys = HashSet::default();
-    move |key| repeated_hashes.binary_search(&xxh3_64(key)).is_ok() && !seen_keys.insert(key)
+    move |key| {
+        !repeated_hashes.is_empty()
+            && repeated_hashes.binary_search(&xxh3_64(key)).is_ok()
+            && !seen_keys.insert(key)
+    }
 }
 
 #[cfg(test)]
