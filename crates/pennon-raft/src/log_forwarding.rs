@@ -7,10 +7,12 @@
 //! vote is therefore one that this leader could have sent, and that the network has delayed. It commits
 //! nothing, and its reply counts toward no quorum.
 //!
-//! A voter with a later vote may take it too, if its log has no entry of a later leader: it has
-//! promised only not to acknowledge it. openraft appends only under a committed vote that is at least
+//! A voter with a later vote may take it too, if its log has no entry of a later leader and it agrees
+//! with the entries that the voter knows to be committed: it has promised only not to acknowledge it.
+//! openraft appends only under a committed vote that is at least
 //! its own, so the voter uses one of [`PLACEHOLDER_NODE_ID`], with which no node can lead.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -21,6 +23,7 @@ use tokio::sync::MutexGuard;
 
 use crate::Admission;
 use crate::admission::raise_vote;
+use crate::log::LogState;
 use crate::messages::{AppendKind, Probe, Report};
 use crate::node::NodeState;
 use crate::peers::{PeerClient, probe_peers};
@@ -119,13 +122,37 @@ pub async fn prepare_forwarded_append<'a>(
     raise_vote(node, vote).await?;
     // A leader of that term may have appended entries before the vote was raised.
     check_log()?;
+    // A heartbeat of a later leader can commit an entry without adding one of that leader.
+    let committed_id = node.get_raft()?.with_raft_state(|state| state.local_committed().copied());
+    let committed_id = committed_id.await.map_err(|cause| node.fail("read its state", cause))?;
+    let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|it| it.log_id));
+    ensure!(
+        has_committed_prefix(&node.log.lock_state(), committed_id, log_ids),
+        Unavailable,
+        "the forwarded log lacks an entry that this node has committed"
+    );
     request.vote = Vote { committed: true, ..vote };
     Ok(guard)
+}
+
+/// Whether `log` has each of `log_ids` up to the index of `committed_id`. openraft assumes that, and
+/// would append the later ones after a different entry.
+fn has_committed_prefix(
+    log: &LogState,
+    committed_id: Option<LogId>,
+    mut log_ids: impl Iterator<Item = LogId>,
+) -> bool {
+    log_ids.all(|log_id| match log_id.index.cmp(&committed_id.index().unwrap_or(0)) {
+        Ordering::Less => log.contains(Some(log_id)),
+        Ordering::Equal => committed_id.is_none_or(|it| it == log_id),
+        Ordering::Greater => true,
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{log::Record, types::Entry};
 
     #[test]
     fn entries_are_forwarded_to_a_lagging_voter_unless_it_wrote_them() {
@@ -135,6 +162,26 @@ mod tests {
                 is_recipient(peer_id, Some(build_log_id(index)), build_log_id(10)),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn forwarded_log_must_agree_with_the_committed_entries() {
+        let build_log_id = |(term, index)| LogId::new(Vote::new(term, 1).leader_id, index);
+        let mut log = LogState::new(2);
+        for log_id in [(1, 3), (2, 4), (2, 5), (2, 6)].map(build_log_id) {
+            let payload = openraft::EntryPayload::Blank;
+            log.apply_record(Record::Entry(Entry { log_id, payload }));
+        }
+        for (log_ids, expected) in [
+            (&[(2, 4), (2, 5), (3, 6)][..], true),
+            (&[(2, 4), (3, 5), (3, 6)], false),
+            (&[(3, 5), (3, 6)], false),
+            (&[(1, 3), (3, 4)], false),
+        ] {
+            let (committed_id, ids) = (build_log_id((2, 5)), log_ids.iter().copied());
+            let result = has_committed_prefix(&log, Some(committed_id), ids.map(build_log_id));
+            assert_eq!(result, expected, "{log_ids:?}");
         }
     }
 }

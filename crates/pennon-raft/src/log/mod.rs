@@ -23,7 +23,8 @@ use tokio::time::Instant;
 
 pub use self::segments::RecoveryOptions;
 use self::segments::SegmentWriter;
-use self::state::{Checkpoint, LogState, Record};
+use self::state::Checkpoint;
+pub use self::state::{LogState, Record};
 use crate::FileSystem;
 use crate::election_delay::ElectionDelay;
 use crate::file_system::run_io;
