@@ -27,6 +27,7 @@ use crate::{
     ClusterOptions, NodeInfo, Role,
     layout::{ClusterState, write_private_file},
     node_config::{create_certificate, write_config_files},
+    paced_deletion::delete_directory,
     process::{read_log_tail, spawn_node},
 };
 
@@ -169,6 +170,14 @@ impl LocalCluster {
         self.get_members().iter().filter(|node| node.role == role).map(|node| node.id).collect()
     }
 
+    /// The catalog and cache nodes in the zone of node `id`.
+    pub fn list_zone_nodes(&self, id: NodeId) -> Vec<NodeId> {
+        let mut nodes = self.get_members();
+        let zone = nodes.iter().find(|node| node.id == id).and_then(|node| node.zone.clone());
+        nodes.retain(|node| node.role != Role::StoreSim && node.zone == zone);
+        nodes.iter().map(|node| node.id).collect()
+    }
+
     /// The URL of each cache node.
     pub fn get_urls(&self) -> Vec<String> {
         self.get_members()
@@ -262,7 +271,8 @@ impl LocalCluster {
             ensure!(node.child.is_none(), "node {id} is running");
             node.info.data_dir.clone()
         };
-        match tokio::fs::remove_dir_all(&data_dir).await {
+        let directory = data_dir.clone();
+        match tokio::task::spawn_blocking(move || delete_directory(&directory)).await? {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(()),
             result => result.with_context(|| format!("cannot delete {}", data_dir.display())),
         }

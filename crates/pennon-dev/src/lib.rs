@@ -4,6 +4,7 @@ mod cluster;
 mod layout;
 mod node_config;
 mod options;
+mod paced_deletion;
 mod process;
 mod proxy;
 

@@ -135,6 +135,13 @@ impl LocalDeployment {
         self.network.lock().set_partition(node_ids);
     }
 
+    /// As [`Self::set_partition`], for only the bytes to `node_ids` or only those from them.
+    pub fn cut_one_direction(&self, node_ids: BTreeSet<NodeId>, is_inbound: bool) {
+        self.network.lock().block_links(move |source, target| {
+            [source, target].map(|id| node_ids.contains(&id)) == [!is_inbound, is_inbound]
+        });
+    }
+
     pub fn get_data_dir(&self, node_id: NodeId) -> Result<PathBuf> {
         let node = self.cluster.get_nodes().into_iter().find(|node| node.id == node_id);
         Ok(node.with_context(|| format!("node {node_id} does not exist"))?.data_dir)

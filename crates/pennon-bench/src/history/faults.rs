@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, fs, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
-use futures::future::{join_all, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use pennon_core::NodeId;
 use pennon_dev::Role;
 use pennon_proto::catalog::Command;
@@ -23,6 +23,7 @@ use crate::{
 const FAULT_DURATION_S: Range<f64> = 0.5..6.0;
 const CATCH_UP_DURATION_S: Range<f64> = 0.0..0.5;
 const FAULT_GAP_S: Range<f64> = 1.0..5.0;
+const LEADER_ZONE_PROBABILITY: f64 = 0.7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -42,6 +43,15 @@ pub enum FaultKind {
     InterruptCatchUp,
     PauseMajority,
     KillCatalog,
+    /// Every node of one zone, most often the leader's
+    KillZone,
+    PauseZone,
+    /// The zone receives nothing on its links with a catalog node at one end
+    CutZoneInbound,
+    /// The zone sends nothing on those links
+    CutZoneOutbound,
+    /// Every node of the zone returns with an earlier copy of its disk
+    RollBackZone,
     KillCache,
     /// SIGTERM
     StopCache,
@@ -66,6 +76,11 @@ enum Component {
 }
 
 impl FaultKind {
+    fn is_zone_fault(self) -> bool {
+        use FaultKind::*;
+        matches!(self, KillZone | PauseZone | CutZoneInbound | CutZoneOutbound | RollBackZone)
+    }
+
     fn get_component(self) -> Component {
         match self {
             Self::KillCache
@@ -105,6 +120,8 @@ pub async fn inject_faults(
     end_s: f64,
 ) -> Result<()> {
     let components = [(Component::Catalog, 1.0), (Component::Cache, 2.0), (Component::Store, 5.0)];
+    // One fault at a time stops and starts cache nodes.
+    let cache_lock = &tokio::sync::Mutex::new(());
     let injections = (0..).zip(components).map(|(index, (component, gap_factor))| async move {
         let mut injector = Injector {
             run,
@@ -122,6 +139,8 @@ pub async fn inject_faults(
             }
             sleep_for(start_s - run.get_time_s().min(start_s)).await;
             let kind = round.swap_remove(injector.random.random_range(0..round.len()));
+            let needs_lock = kind.is_zone_fault() || component == Component::Cache;
+            let _guard = OptionFuture::from(needs_lock.then(|| cache_lock.lock())).await;
             injector.inject_fault(kind).await.with_context(|| format!("cannot inject {kind:?}"))?;
         }
     });
@@ -163,6 +182,12 @@ impl Injector<'_> {
                 .collect(),
             FaultKind::InterruptCatchUp => vec![leader_id, self.choose_node(&follower_ids)],
             FaultKind::KillCatalog => catalog_ids,
+            _ if kind.is_zone_fault() => {
+                let is_leader_zone = self.random.random_bool(LEADER_ZONE_PROBABILITY);
+                let voter_id =
+                    if is_leader_zone { leader_id } else { self.choose_node(&follower_ids) };
+                self.local.cluster.list_zone_nodes(voter_id)
+            }
             _ => vec![leader_id],
         })
     }
@@ -181,13 +206,19 @@ impl Injector<'_> {
         let behavior = local.store.get_behavior().await?;
         let hold_fault = self.run.hold_fault(kind, &node_ids, sleep_for(duration_s));
         match kind {
-            PauseLeader | PauseMajority | PauseCache => {
+            PauseLeader | PauseMajority | PauseZone | PauseCache => {
                 node_ids.iter().try_for_each(|&id| cluster.pause_node(id))?;
                 hold_fault.await;
                 return node_ids.iter().try_for_each(|&id| cluster.resume_node(id));
             }
             IsolateLeader | PartitionMinority => {
                 local.set_partition(node_ids.iter().copied().collect());
+                hold_fault.await;
+                local.set_partition(BTreeSet::new());
+                return Ok(());
+            }
+            CutZoneInbound | CutZoneOutbound => {
+                local.cut_one_direction(node_ids.iter().copied().collect(), kind == CutZoneInbound);
                 hold_fault.await;
                 local.set_partition(BTreeSet::new());
                 return Ok(());
@@ -217,14 +248,15 @@ impl Injector<'_> {
                     .await?
             }
             StopLeader | StopCache => cluster.stop_node(node_ids[0]).await?,
-            KillLeader | KillCatalog | KillCache => {
+            KillLeader | KillCatalog | KillZone | KillCache => {
                 drop(try_join_all(node_ids.iter().map(|&id| cluster.kill_node(id))).await?)
             }
             WipeLeader | WipeFollower | WipeCache | WipeAllCaches => {
                 try_join_all(node_ids.iter().map(|&id| local.destroy_node(id))).await?;
             }
-            RollBackVoter | RollBackCache => {
-                roll_back_disk(local, node_ids[0], sleep_for(duration_s)).await?
+            RollBackVoter | RollBackZone | RollBackCache => {
+                let roll_back = |&id| roll_back_disk(local, id, sleep_for(duration_s));
+                try_join_all(node_ids.iter().map(roll_back)).await?;
             }
         }
         hold_fault.await;

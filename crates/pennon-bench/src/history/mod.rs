@@ -87,7 +87,7 @@ pub async fn start_cluster(
         catalog_node_count: 3,
         cache_node_count: 3,
         spare_cache_node_count: 0,
-        zone_count: 1,
+        zone_count: 3,
         memory_bytes: 3 * (384 << 20),
         disk_bytes: 3 * (256 << 20),
         store_behavior: Behavior {

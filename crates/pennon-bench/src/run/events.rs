@@ -118,12 +118,7 @@ impl EventDriver<'_> {
 
     /// The catalog and cache nodes in the zone of the leader.
     async fn list_leader_zone(&self) -> Result<Vec<NodeId>> {
-        let leader_id = self.local.cluster.find_leader().await?;
-        let mut nodes = self.local.cluster.get_members();
-        let zone =
-            nodes.iter().find(|node| node.id == leader_id).and_then(|node| node.zone.clone());
-        nodes.retain(|node| node.role != Role::StoreSim && node.zone == zone);
-        Ok(nodes.iter().map(|node| node.id).collect())
+        Ok(self.local.cluster.list_zone_nodes(self.local.cluster.find_leader().await?))
     }
 
     /// Keeps the nodes down until the event's end. Voters always keep their disks.
