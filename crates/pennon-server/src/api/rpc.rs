@@ -140,6 +140,9 @@ impl Handler for RpcHandler {
     type ConnectionState = ClientState;
 
     async fn authenticate(&self, identity: RemoteIdentity) -> Result<ClientState> {
+        // Joining takes several store requests, for which the caller need not wait.
+        let has_joined = self.services.cluster.catalog.get_last_barrier_sent_at().is_some();
+        pennon_core::ensure!(has_joined, Unavailable, "this node has not joined the cluster yet");
         let principal = match identity {
             RemoteIdentity::ApiKey(key) => Some(self.services.authorizer.authenticate(&key).await?),
             RemoteIdentity::Node(_) => None,
