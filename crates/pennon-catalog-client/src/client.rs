@@ -278,13 +278,33 @@ impl CatalogClient {
             }
             // The history does not travel in the feed, where it would delay read barriers.
             let Some(history) = self.read_recent_history(table_id).await? else { continue };
-            match timeout(self.shared.barrier_timeout, replica.subscribe(history)).await {
+            match timeout(self.shared.barrier_timeout, replica.subscribe(history, || true)).await {
                 Ok(Ok(())) => return Ok(()),
                 Ok(Err(_)) => {}
                 Err(_) => break,
             }
         }
         Err(error!(Unavailable, "the subscription to table {table_id} did not complete"))
+    }
+
+    /// Subscribes from a `history` that the node has kept since `recovery_epoch`, which saves the query
+    /// of [`Self::subscribe`]. It may return without the table, as it does after a recovery.
+    pub async fn resume_subscription(
+        &self,
+        history: TableHistory,
+        recovery_epoch: u64,
+    ) -> Result<()> {
+        let Shared { sessions, barrier_timeout, .. } = &*self.shared;
+        let table_id = history.get_head().table_id;
+        let session = sessions.wait_for_session(*barrier_timeout).await?;
+        // The search for lost commits runs between two sessions, and must find this history.
+        let is_valid =
+            || self.get_recovery_epoch() == recovery_epoch && !session.closed.is_cancelled();
+        let installation = sessions.replica.subscribe(Box::new(history), is_valid);
+        let result = timeout(*barrier_timeout, installation).await.map(drop);
+        result.map_err(|_| {
+            error!(Unavailable, "the subscription to table {table_id} did not complete")
+        })
     }
 
     /// `None` if the transfer has ended early, as after a failover.
@@ -432,7 +452,10 @@ impl CatalogClient {
     }
 
     /// See [`Query::SmallTableHeads`].
-    pub async fn list_small_table_heads(&self, table_ids: Vec<TableId>) -> Result<Vec<TableState>> {
+    pub async fn list_small_table_heads(
+        &self,
+        table_ids: Vec<TableId>,
+    ) -> Result<Vec<TableHistory>> {
         send_query!(self, SmallTableHeads { table_ids })
     }
 

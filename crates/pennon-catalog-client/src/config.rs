@@ -55,8 +55,9 @@ pub trait FeedSink: Send + Sync + 'static {
     fn apply_delta(&self, delta: Arc<Delta>);
     /// An installed table was dropped or deregistered. The subscription has ended.
     fn drop_table(&self, table_id: TableId);
-    /// A table that is placed on this node and not subscribed has a new version. A call may be lost.
-    fn record_change(&self, _table_id: TableId) {}
+    /// A table that is not installed has a new version, whose delta is included unless it is large.
+    /// Such calls concern the tables that are placed on this node, and may be lost or repeated.
+    fn record_change(&self, _table_id: TableId, _delta: Option<&Delta>) {}
 }
 
 /// For a client that subscribes to no table.

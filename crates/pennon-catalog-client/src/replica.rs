@@ -102,11 +102,19 @@ impl Replica {
         (state.session, state.assembler) = (Some(session.clone()), HistoryAssembler::default());
     }
 
-    /// The receiver fails if the table is dropped or unsubscribed before it is installed.
-    pub fn subscribe(&self, history: Box<TableHistory>) -> oneshot::Receiver<()> {
+    /// The receiver fails if the table is dropped or unsubscribed before it is installed, or unless
+    /// `is_valid`. No call of [`Self::list_heads`] lies between that test and the subscription.
+    pub fn subscribe(
+        &self,
+        history: Box<TableHistory>,
+        is_valid: impl FnOnce() -> bool,
+    ) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
         let (table_id, version) = (history.get_head().table_id, history.get_head().version);
         let State { tables, session, .. } = &mut *self.state.lock();
+        if !is_valid() {
+            return receiver;
+        }
         let subscription = tables.entry(table_id).or_insert_with(|| {
             let change_count = session.as_ref().map_or(0, |session| {
                 session.change_subscriptions(vec![(table_id, version)], Vec::new())
@@ -152,7 +160,11 @@ impl Replica {
                 self.publish_metadata(metadata);
             }
             FeedEvent::Delta(delta) => {
-                if let Some(subscription) = state.tables.get_mut(&delta.table_id) {
+                let subscription = state.tables.get_mut(&delta.table_id);
+                if !matches!(subscription, Some(Subscription::Installed { .. })) {
+                    self.sink.record_change(delta.table_id, Some(&delta));
+                }
+                if let Some(subscription) = subscription {
                     self.apply_delta(subscription, delta)?;
                 }
             }
@@ -181,7 +193,9 @@ impl Replica {
                     self.install_table(subscription, history);
                 }
             }
-            FeedEvent::TableChanged(table_id) => self.sink.record_change(table_id),
+            FeedEvent::TableChanged(table_id, delta) => {
+                self.sink.record_change(table_id, delta.as_deref())
+            }
             FeedEvent::DropTable(table_id) => {
                 if let Entry::Occupied(entry) = state.tables.entry(table_id)
                     && let Subscription::Installed { .. } = entry.remove()
@@ -212,8 +226,11 @@ impl Replica {
 
     fn apply_delta(&self, subscription: &mut Subscription, delta: Arc<Delta>) -> Result<()> {
         let known_version = subscription.get_version();
-        // The queue may still hold the deltas of an earlier subscription to the table.
-        if delta.version <= known_version {
+        // The queue may still hold the deltas of an earlier subscription to the table. The answer to
+        // a pending one starts again after `known_version`.
+        let is_pending = matches!(subscription, Subscription::CatchingUp { .. });
+        if delta.version <= known_version || is_pending && delta.version > known_version.get_next()
+        {
             return Ok(());
         }
         ensure!(

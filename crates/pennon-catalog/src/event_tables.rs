@@ -19,7 +19,7 @@ impl EventTables {
             FeedEvent::CaughtUp { table_id, .. }
             | FeedEvent::DropTable(table_id)
             | FeedEvent::InstallTable(table_id, _)
-            | FeedEvent::TableChanged(table_id) => *table_id,
+            | FeedEvent::TableChanged(table_id, _) => *table_id,
             FeedEvent::Metadata { .. } | FeedEvent::MetadataChanges { .. } => {
                 return self.0.clear();
             }

@@ -2,7 +2,7 @@
 //! push for each subscriber of its table.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -212,14 +212,18 @@ impl Feed {
                     subscriber_ids.extend(session.node_id);
                 }
             }
-            if matches!(event, FeedEvent::DropTable(_)) {
+            let FeedEvent::Delta(delta) = event else {
                 subscribers.remove(&table_id);
-            } else if !sessions.is_empty()
+                continue;
+            };
+            if !sessions.is_empty()
                 && let Some(placement) = metadata.placements.get(&table_id)
             {
                 for node_id in placement.iter_holders(0).filter(|id| !subscriber_ids.contains(id)) {
+                    let is_small = delta.get_size_bytes() < MIN_LARGE_DELTA_BYTES;
+                    let event = FeedEvent::TableChanged(table_id, is_small.then(|| delta.clone()));
                     (sessions.values_mut().filter(|session| session.node_id == Some(node_id)))
-                        .for_each(|session| session.push_event(FeedEvent::TableChanged(table_id)));
+                        .for_each(|session| session.push_event(event.clone()));
                 }
             }
         }
@@ -254,13 +258,17 @@ impl Feed {
         }
     }
 
-    /// Returns once each subscriber of the tables has applied their published deltas, or is late. A
-    /// version that is acknowledged afterwards can be pinned on each, even if this leader then fails.
-    pub async fn wait_for_delivery(&self, table_ids: &[TableId]) {
+    /// Returns once each subscriber of the tables, and each of `holder_ids`, has applied their published
+    /// deltas or is late. A version that is acknowledged afterwards can be pinned on each, even if this
+    /// leader then fails.
+    pub async fn wait_for_delivery(&self, table_ids: &[TableId], holder_ids: &BTreeSet<NodeId>) {
         let mut targets = BTreeMap::new();
         {
             let Sessions { sessions, subscribers, .. } = &*self.0.lock();
-            for id in table_ids.iter().filter_map(|table_id| subscribers.get(table_id)).flatten() {
+            let subscriber_ids = table_ids.iter().filter_map(|id| subscribers.get(id)).flatten();
+            let is_holder = |it: &Session| it.node_id.is_some_and(|id| holder_ids.contains(&id));
+            let holders = sessions.iter().filter(|(_, session)| is_holder(session));
+            for id in subscriber_ids.chain(holders.map(|(id, _)| id)) {
                 let Some(session) = sessions.get(id) else { continue };
                 let event_count = session.delivered_count + session.events.len() as u64;
                 targets
@@ -378,12 +386,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn acknowledgement_waits_for_a_subscriber_until_it_is_late() {
-        let (feed, table_ids) = (Feed::default(), [TableId(1)]);
+        let (feed, table_ids, holder_ids) = (Feed::default(), [TableId(1)], BTreeSet::new());
         let session_id = feed.open_session(&CatalogState::default(), None, None).unwrap();
         feed.0.lock().subscribers.insert(table_ids[0], vec![session_id]);
         let poll_feed = |event_count| feed.take_batch(SessionPosition { session_id, event_count });
         assert_eq!(poll_feed(0).unwrap().events.len(), 1);
-        let mut delivery = Box::pin(feed.wait_for_delivery(&table_ids));
+        let mut delivery = Box::pin(feed.wait_for_delivery(&table_ids, &holder_ids));
         assert!(futures::poll!(&mut delivery).is_pending(), "the event is sent but not applied");
         poll_feed(1).unwrap();
         assert!(futures::poll!(delivery).is_ready());
@@ -391,9 +399,22 @@ mod tests {
         let events = vec![FeedEvent::MetadataChanges { version: 1, changes: [].into() }];
         feed.publish_events(events, &ClusterMetadata::default());
         let started_at = Instant::now();
-        feed.wait_for_delivery(&table_ids).await;
-        feed.wait_for_delivery(&table_ids).await;
+        feed.wait_for_delivery(&table_ids, &holder_ids).await;
+        feed.wait_for_delivery(&table_ids, &holder_ids).await;
         assert_eq!(started_at.elapsed(), DELIVERY_TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn acknowledgement_waits_for_a_holder_without_a_subscription() {
+        let (feed, holder_ids) = (Feed::default(), BTreeSet::from([NodeId(4)]));
+        let state = CatalogState::default();
+        let session_id = feed.open_session(&state, None, Some(NodeId(4))).unwrap();
+        let poll_feed = |event_count| feed.take_batch(SessionPosition { session_id, event_count });
+        poll_feed(0).unwrap();
+        let mut delivery = Box::pin(feed.wait_for_delivery(&[TableId(1)], &holder_ids));
+        assert!(futures::poll!(&mut delivery).is_pending());
+        poll_feed(1).unwrap();
+        assert!(futures::poll!(delivery).is_ready());
     }
 
     #[test]

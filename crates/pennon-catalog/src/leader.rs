@@ -447,7 +447,7 @@ impl Leader {
             self.decide_commit(operation, prepared)
         };
         let outcomes = join_all(operations.map(decide_commit)).await;
-        self.context.replica.feed.wait_for_delivery(&table_ids).await;
+        self.context.replica.wait_for_delivery(&table_ids).await;
         encode_message(&outcomes)
     }
 

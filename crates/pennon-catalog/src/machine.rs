@@ -40,6 +40,14 @@ impl Replica {
     pub fn clone_state(&self) -> CatalogState {
         self.state.lock().clone()
     }
+
+    /// See [`Feed::wait_for_delivery`].
+    pub async fn wait_for_delivery(&self, table_ids: &[pennon_core::TableId]) {
+        let placements = self.state.lock().metadata.placements.clone();
+        let placements = table_ids.iter().filter_map(|table_id| placements.get(table_id));
+        let holder_ids = placements.flat_map(|placement| placement.iter_holders(0)).collect();
+        self.feed.wait_for_delivery(table_ids, &holder_ids).await;
+    }
 }
 
 /// Builds a log entry: the format version, then records.

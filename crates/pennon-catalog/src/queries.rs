@@ -71,8 +71,13 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             let state = context.replica.clone_state();
             let list_heads = move || {
                 let tables = table_ids.iter().filter_map(|table_id| state.tables.get(table_id));
-                let heads = tables.map(|table| table.history.get_head());
-                QueryResult::SmallTableHeads(heads.filter(|it| it.is_small()).cloned().collect())
+                let heads = tables.filter(|it| it.history.get_head().is_small()).map(|table| {
+                    // Unlike `extract_head`, it keeps which versions are equivalent to the head.
+                    let mut history = table.history.clone();
+                    history.truncate_before(history.get_head().version);
+                    history
+                });
+                QueryResult::SmallTableHeads(heads.collect())
             };
             context.run_blocking(list_heads).await?
         }

@@ -1,5 +1,6 @@
 //! The recent versions of a table, and the conflict check against them.
 
+mod packed;
 mod parts;
 
 use std::{cell::LazyCell, sync::Arc};
@@ -10,7 +11,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::parts::{HistoryAssembler, HistoryPart, MAX_HISTORY_PART_BYTES};
+pub use self::{
+    packed::PackedHistory,
+    parts::{HistoryAssembler, HistoryPart, MAX_HISTORY_PART_BYTES},
+};
 use crate::{
     Conflict, DeletionRestores, Delta, Error, KeyList, Result, RowId, TableState, Version,
     delta_log::{DeltaLog, Entry},

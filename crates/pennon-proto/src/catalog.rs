@@ -230,7 +230,8 @@ pub enum Query {
     MayHaveLanded {
         transaction_id: TransactionId,
     },
-    /// The heads of those of the tables that exist and are [`TableState::is_small`].
+    /// The heads of those of the tables that exist and are [`TableState::is_small`], each as a history
+    /// of one version.
     SmallTableHeads {
         table_ids: Vec<TableId>,
     },
@@ -261,7 +262,7 @@ pub enum QueryResult {
     UnusedLocations(Vec<String>),
     RejectionKind(Option<pennon_core::ErrorKind>),
     MayHaveLanded(bool),
-    SmallTableHeads(Vec<TableState>),
+    SmallTableHeads(Vec<pennon_core::TableHistory>),
     HistoryPart(HistoryPart),
 }
 

@@ -39,7 +39,7 @@ impl TableHistory {
     }
 
     /// As `self` in what outlasts the deltas, with `state` as its only version.
-    fn replace_versions(&self, state: TableState) -> Self {
+    pub(super) fn replace_versions(&self, state: TableState) -> Self {
         let (last_backfill, deletion_restores) =
             (self.last_backfill, self.deletion_restores.clone());
         Self { last_backfill, deletion_restores, ..Self::new(state) }
@@ -120,36 +120,35 @@ impl HistoryAssembler {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::{
         CommitRequest, DataFile, FileId, FileLocation, Intent, NewFragment, TableId, TransactionId,
         WriteIntent, encoding::encode_value, resolve_commit,
     };
 
+    pub fn append_row(history: &mut TableHistory) -> Arc<Delta> {
+        let TableState { table_id, version, definition, .. } = history.get_head().clone();
+        let number = version.get_next().0;
+        let (id, location) = (FileId::new(number, 1), FileLocation::Standalone);
+        let file = DataFile { id, location, size_bytes: 1, lance_metadata: Default::default() };
+        let fragments = vec![NewFragment { files: vec![file], row_count: 1 }];
+        let (base_version, resolved_version) = (version, version);
+        let write =
+            WriteIntent { fragments, base_version, resolved_version, ..WriteIntent::default() };
+        let intent =
+            if number == 1 { Intent::Create { definition, write } } else { Intent::Write(write) };
+        let request =
+            CommitRequest { transaction_id: TransactionId::new(number, 1), table_id, intent };
+        let delta = Arc::new(resolve_commit(history, &request, number).unwrap());
+        history.apply_delta(delta.clone()).unwrap();
+        delta
+    }
+
     #[test]
     fn large_history_travels_in_bounded_parts_and_arrives_unchanged() {
-        let table_id = TableId(1);
-        let mut history = TableHistory::new(TableState::new_uncommitted(table_id));
-        for number in 1..=12_000 {
-            let (id, location) = (FileId::new(number, 1), FileLocation::Standalone);
-            let file = DataFile { id, location, size_bytes: 1, lance_metadata: Default::default() };
-            let fragments = vec![NewFragment { files: vec![file], row_count: 1 }];
-            let (base_version, resolved_version) = (Version(number - 1), Version(number - 1));
-            let write =
-                WriteIntent { fragments, base_version, resolved_version, ..WriteIntent::default() };
-            let definition = history.get_head().definition.clone();
-            let intent = if number == 1 {
-                Intent::Create { definition, write }
-            } else {
-                Intent::Write(write)
-            };
-            let request =
-                CommitRequest { transaction_id: TransactionId::new(number, 1), table_id, intent };
-            history
-                .apply_delta(resolve_commit(&history, &request, number).unwrap().into())
-                .unwrap();
-        }
+        let mut history = TableHistory::new(TableState::new_uncommitted(TableId(1)));
+        (0..12_000).for_each(|_| drop(append_row(&mut history)));
         history.truncate_before(Version(7000));
         let (mut parts, mut assembler) =
             (history.clone().split_into_parts(), HistoryAssembler::default());

@@ -64,7 +64,8 @@ pub enum FeedEvent {
     /// The table does not exist. The subscription has ended.
     DropTable(TableId),
     /// A hint: a table that is placed on the node, and that it does not subscribe to, has a new version.
-    TableChanged(TableId),
+    /// It has the delta unless that is large.
+    TableChanged(TableId, Option<Arc<Delta>>),
 }
 
 /// Sets one entry of [`ClusterMetadata`], or removes it if the value is `None`.

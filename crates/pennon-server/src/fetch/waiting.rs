@@ -133,13 +133,9 @@ async fn route_and_read(
 
     // Before the key lookup, which can read more pages than the rows take.
     fetcher.check_disk_load(origin)?;
-    let table = match fetcher
-        .tables
-        .open_table_for_fetch(table_id, request.version)
-        .in_stage(Stage::Index)
-        .await?
-    {
-        FetchTable::Open(table) => table,
+    let table = fetcher.tables.open_table_for_fetch(table_id, request.version);
+    let (table, has_passed_barrier) = match table.in_stage(Stage::Index).await? {
+        FetchTable::Open(table, is_current) => (table, has_passed_barrier || is_current),
         FetchTable::Detached(table) => {
             let read = read_state_rows(fetcher, &table, request, origin, table.get_head(), permit);
             return Box::pin(read).await;

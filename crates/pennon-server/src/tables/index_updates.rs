@@ -62,6 +62,13 @@ impl Table {
         Ok(())
     }
 
+    /// For a table that has got its history from [`Table::new`] alone.
+    pub(super) fn ensure_index(self: &Arc<Self>, registry: &Arc<TableRegistry>) {
+        if self.head_index.load().is_none() {
+            self.start_index_update(registry, &mut self.state.lock());
+        }
+    }
+
     fn start_index_update(
         self: &Arc<Self>,
         registry: &Arc<TableRegistry>,

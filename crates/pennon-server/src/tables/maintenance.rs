@@ -78,7 +78,11 @@ impl TableRegistry {
             }
             self.enforce_key_budget(resident_keys);
             budget.update_limits(usage.history_bytes);
+            let (packed_count, packed_bytes) = self.closed_tables.measure_histories();
+            usage.total_bytes += packed_bytes;
             self.table_memory.set_measured_usage(usage);
+            gauge!("pennon_packed_tables").set(packed_count as f64);
+            gauge!("pennon_packed_table_bytes").set(packed_bytes as f64);
             gauge!("pennon_open_tables").set(tables.len() as f64);
             gauge!("pennon_index_bytes").set(usage.total_bytes as f64);
             gauge!("pennon_fragment_bytes").set(usage.fragment_bytes as f64);

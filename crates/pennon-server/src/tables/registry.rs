@@ -7,9 +7,13 @@ use foldhash::HashMap;
 use futures::FutureExt;
 use pennon_catalog_client::FeedSink;
 use pennon_core::{Delta, Error, Result, TableHistory, TableId, TableState, error};
+use tokio::sync::Semaphore;
 
 use super::{
-    Table, address_hints::AddressHints, closed_tables::ClosedTables, history_budget::TableMemory,
+    Table,
+    address_hints::AddressHints,
+    closed_tables::{ClosedTables, UnpackedTable},
+    history_budget::TableMemory,
     key_residency::KeyBudget,
 };
 use crate::{
@@ -21,7 +25,9 @@ use crate::{
 /// A change copies one shard.
 const SHARD_COUNT: usize = 256;
 /// A subscription is repeated if the table was closed at the same time.
-const MAX_SUBSCRIBE_ATTEMPT_COUNT: usize = 3;
+const MAX_SUBSCRIBE_ATTEMPT_COUNT: usize = 4;
+/// A node keeps one unpacked table waiting for its subscription for each this much of its memory.
+const MEMORY_BYTES_PER_PENDING_TABLE: u64 = 1 << 20;
 
 /// Called on the change feed's thread after each commit to an open table. It must not block.
 pub type CommitListener = Box<dyn Fn(&Arc<Table>, &Arc<Delta>) + Send + Sync>;
@@ -34,6 +40,8 @@ pub struct TableRegistry {
     pub(crate) runtime: Arc<NodeRuntime>,
     pub(crate) pages: Arc<PageStore>,
     pub(crate) closed_tables: ClosedTables,
+    /// Bounds the unpacked tables that no fetch holds.
+    pub(super) pending_subscriptions: Arc<Semaphore>,
     pub(super) key_budget: KeyBudget,
     pub(super) table_memory: TableMemory,
     pub(super) schema_cache: Arc<SchemaCache>,
@@ -49,6 +57,9 @@ impl TableRegistry {
     ) -> Arc<Self> {
         let shards = std::array::from_fn(|_| ArcSwap::default());
         let key_budget = KeyBudget::new(runtime.memory.get_table_budget_bytes());
+        let closed_tables = ClosedTables::new(runtime.memory.get_table_budget_bytes());
+        let pending_count = runtime.memory.get_total_bytes() / MEMORY_BYTES_PER_PENDING_TABLE;
+        let pending_subscriptions = Arc::new(Semaphore::new(pending_count as usize));
         let (table_memory, schema_cache) = (TableMemory::new(&runtime.memory), Arc::default());
         Arc::new(Self {
             shards,
@@ -56,7 +67,8 @@ impl TableRegistry {
             cluster,
             runtime,
             pages,
-            closed_tables: ClosedTables::default(),
+            closed_tables,
+            pending_subscriptions,
             key_budget,
             table_memory,
             schema_cache,
@@ -118,21 +130,45 @@ impl TableRegistry {
 
     /// Subscribes to the table if necessary. The subscription lasts while the result is held.
     pub async fn open_table(&self, table_id: TableId) -> Result<Arc<Table>> {
-        for _ in 0..MAX_SUBSCRIBE_ATTEMPT_COUNT {
+        for attempt_index in 0..MAX_SUBSCRIBE_ATTEMPT_COUNT {
             if let Some(table) = self.get_table(table_id) {
                 table.was_opened.store(true, Ordering::Relaxed);
                 return Ok(table);
             }
             self.cluster.get_table_info(table_id).await?;
-            self.cluster.catalog.subscribe(table_id).await?;
+            match (attempt_index == 0).then(|| self.unpack_table(table_id)).flatten() {
+                Some(unpacked) => self.resume_subscription(&unpacked).await?,
+                None => self.cluster.catalog.subscribe(table_id).await?,
+            }
         }
         Err(error!(Unavailable, "the subscription to table {table_id} is being restarted"))
     }
 
     /// From now on the table is warm whenever it is open.
     pub(crate) fn set_closed_table_warm(&self, table_id: TableId) {
-        self.closed_tables.set_warm(table_id, true);
+        self.closed_tables.set_warm(table_id);
         self.read_table(table_id, |table| table.is_warm.store(true, Ordering::Relaxed));
+    }
+
+    /// For a warm small table. `history` was read in `recovery_epoch` or later.
+    pub(crate) fn pack_closed_table(&self, history: TableHistory, recovery_epoch: u64) {
+        if self.get_table(history.get_head().table_id).is_none() {
+            let now_ms = self.cluster.catalog.get_time_ms();
+            self.closed_tables.pack_history(history, recovery_epoch, now_ms);
+        }
+    }
+
+    /// `None` unless the table is closed and has a packed history. It builds no index.
+    pub(super) fn unpack_table(&self, table_id: TableId) -> Option<UnpackedTable> {
+        let create_table = |history| Arc::new(Table::new(history, self.schema_cache.clone()));
+        let recovery_epoch = self.cluster.catalog.get_recovery_epoch();
+        self.closed_tables.unpack_table(table_id, recovery_epoch, create_table)
+    }
+
+    /// The feed installs the history in that table, which thus keeps its index and its keys.
+    pub(super) async fn resume_subscription(&self, unpacked: &UnpackedTable) -> Result<()> {
+        let history = unpacked.table.get_history();
+        self.cluster.catalog.resume_subscription(history, unpacked.recovery_epoch).await
     }
 
     /// For tables that need not be open. `None` if the schema cannot be parsed.
@@ -160,8 +196,14 @@ impl TableRegistry {
         // The feed replaces a closed table when it installs a history. That one needs the subscription.
         self.cluster.catalog.unsubscribe_if(table_id, || {
             let is_current = self.read_table(table_id, |it| Arc::ptr_eq(it, table)) == Some(true);
+            // A table that has failed is read from the catalog again.
+            let is_intact = table.check_open().is_ok();
             table.close(error!(Unavailable, "this node no longer follows table {table_id}"));
             self.remove_table(table);
+            if is_current && is_intact && self.closed_tables.is_warm(table_id) {
+                let recovery_epoch = self.cluster.catalog.get_recovery_epoch();
+                self.pack_closed_table(table.get_history(), recovery_epoch);
+            }
             is_current
         });
     }
@@ -215,7 +257,15 @@ impl FeedSink for FeedReceiver {
         let Some(registry) = self.0.load_full() else { return };
         let table_id = history.get_head().table_id;
         let table = registry.get_table(table_id).unwrap_or_else(|| {
-            let table = Arc::new(Table::new(history.clone(), registry.schema_cache.clone()));
+            let recovery_epoch = registry.cluster.catalog.get_recovery_epoch();
+            // Only a table at this head may be published before it gets `history`.
+            let table = (registry.closed_tables.take_table(table_id, recovery_epoch))
+                .filter(|it| {
+                    it.get_version() == history.get_head().version && it.check_open().is_ok()
+                })
+                .unwrap_or_else(|| {
+                    Arc::new(Table::new(history.clone(), registry.schema_cache.clone()))
+                });
             registry.update_shard(table_id, |tables| drop(tables.insert(table_id, table.clone())));
             table.is_warm.fetch_or(registry.closed_tables.is_warm(table_id), Ordering::Relaxed);
             table
@@ -233,9 +283,9 @@ impl FeedSink for FeedReceiver {
         }
     }
 
-    fn record_change(&self, table_id: TableId) {
+    fn record_change(&self, table_id: TableId, delta: Option<&Delta>) {
         if let Some(registry) = &*self.0.load() {
-            registry.closed_tables.record_change(table_id);
+            registry.closed_tables.record_change(table_id, delta);
         }
     }
 

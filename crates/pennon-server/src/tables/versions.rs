@@ -195,7 +195,7 @@ impl TableRegistry {
     }
 
     pub async fn describe_table(
-        &self,
+        self: &Arc<Self>,
         table_id: TableId,
         selector: VersionSelector,
     ) -> Result<TableDescription> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pennon_cache::ExtentKey;
-use pennon_core::{ClusterMetadata, NodeId, Result, TableId, TableState, Version};
+use pennon_core::{ClusterMetadata, NodeId, Result, TableHistory, TableId, TableState, Version};
 
 use super::{Placer, copying::MAX_REPAIR_UTILIZATION};
 use crate::{
@@ -69,6 +69,9 @@ pub(super) struct CheckedTable {
     pub table: SmallTable,
     /// False if a replica that may have a missing page did not answer.
     pub is_complete: bool,
+    pub head: TableHistory,
+    /// `head` was read in this epoch or later.
+    pub recovery_epoch: u64,
 }
 
 /// Returns those of `table_ids` that are small. `cold_ids` get their pages even in a full cache.
@@ -78,7 +81,9 @@ pub(super) async fn check_tables(
     cold_ids: &BTreeSet<TableId>,
 ) -> Result<Vec<CheckedTable>> {
     let (cluster, cache) = (&placer.cluster, &placer.pages.cache);
-    let heads = cluster.catalog.list_small_table_heads(table_ids.to_vec()).await?;
+    let recovery_epoch = cluster.catalog.get_recovery_epoch();
+    let histories = cluster.catalog.list_small_table_heads(table_ids.to_vec()).await?;
+    let heads = Vec::from_iter(histories.iter().map(|history| history.get_head().clone()));
     let (metadata, has_room) =
         (cluster.catalog.get_metadata(), placer.has_room(MAX_REPAIR_UTILIZATION));
     let mut missing_extents = BTreeMap::<NodeId, Vec<(TableId, ExtentCopy)>>::new();
@@ -108,10 +113,12 @@ pub(super) async fn check_tables(
             incomplete_ids.extend(table_ids);
         }
     }
-    let tables = heads.iter().zip(&sources).map(|(head, source)| CheckedTable {
-        table_id: head.table_id,
-        table: SmallTable::new(placer, &metadata, head, source.as_ref()),
-        is_complete: !incomplete_ids.contains(&head.table_id),
+    let tables = histories.into_iter().zip(&sources).map(|(head, source)| CheckedTable {
+        table_id: head.get_head().table_id,
+        table: SmallTable::new(placer, &metadata, head.get_head(), source.as_ref()),
+        is_complete: !incomplete_ids.contains(&head.get_head().table_id),
+        head,
+        recovery_epoch,
     });
     // An extent without records has been split, and only the warming of an open table finds its parts.
     let is_split = |key: &ExtentKey| cache.get_record_count(*key) == Some(0);

@@ -1,5 +1,5 @@
 //! The small tables of a node that has many. Such a table is open only while it is used. Otherwise
-//! the node keeps its pages cached, and in RAM only their keys.
+//! the node keeps its pages cached, and in RAM only their keys and its packed history.
 //!
 //! A *check* reads the heads of a batch of tables from the catalog, and copies the pages that this
 //! node lacks. It follows a change of the placement, a commit to a closed table, and a slow sweep.
@@ -100,7 +100,7 @@ impl SmallTables {
         self.cold_ids.remove(&table_id);
         self.warmed_ids.remove(&table_id);
         let Some(table) = self.tables.remove(&table_id) else { return };
-        self.placer.tables.closed_tables.set_warm(table_id, false);
+        self.placer.tables.closed_tables.remove_table(table_id);
         self.cached_bytes -= u64::from(table.cached_bytes);
         self.openings.remove(&(table.opening_time_ms, table_id));
         if frees_pages {
@@ -198,7 +198,9 @@ impl SmallTables {
             return Some(Vec::new());
         };
         let small_ids = BTreeSet::from_iter(checked_tables.iter().map(|it| it.table_id));
-        for CheckedTable { table_id, mut table, is_complete } in checked_tables {
+        for CheckedTable { table_id, mut table, is_complete, head, recovery_epoch } in
+            checked_tables
+        {
             let known_version = self.tables.get(&table_id).map(|it| it.version);
             if !is_complete {
                 self.delayed_ids.insert(table_id);
@@ -216,6 +218,9 @@ impl SmallTables {
                     table.opening_time_ms = 0;
                 }
                 self.insert_table(table_id, table, Vec::new());
+            }
+            if self.tables.contains_key(&table_id) {
+                self.placer.tables.pack_closed_table(head, recovery_epoch);
             }
         }
         table_ids.retain(|table_id| self.contains(*table_id) && !small_ids.contains(table_id));
