@@ -29,7 +29,8 @@ An update is the same write without its absent keys. They stay in the commit's w
 concurrent insert of one makes the update run again and is not missed.
 
 **Cost.** A read barrier and a fetch before the upload, and the lock is held during the upload, so
-partial writes to one key run one after another at the store's latency. An upsert with every column
+large partial writes to one key run one after another at the store's latency. Small ones are
+[queued](queued-edits.md). An upsert with every column
 takes none of this path.
 
 ## Writes in flight during a backfill

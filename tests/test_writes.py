@@ -84,12 +84,14 @@ def test_retry_reuses_an_upload_only_if_its_rows_are_unchanged(
 
 
 def test_updates_that_wait_for_one_key_hold_little_memory(private_cluster: Cluster) -> None:
-    update_count, rows = 40, pa.table({"id": [0], "text": ["text"], "count": [0]})
+    # An update of fewer rows would not wait, but build on the staged ones.
+    update_count, keys = 40, range(300)
+    rows = [{"id": key, "text": "text", "count": 0} for key in keys]
     database = pennon.connect(private_cluster.url, api_key=private_cluster.api_key)
     table = database.create_table("queued", rows, "id")
     private_cluster.set_store_behavior(latency_ms=[200, 200])
     with ThreadPoolExecutor(update_count) as executor:
-        changes = [[{"id": 0, "count": count}] for count in range(update_count)]
+        changes = [[{"id": key, "count": count} for key in keys] for count in range(update_count)]
         updates = [executor.submit(table.update, change) for change in changes]
         wait_until(lambda: sum(update.done() for update in updates) >= 5, "five updates land")
         size_bytes = private_cluster.sum_metric('pennon_memory_reserved_bytes{pool="requests"}')

@@ -144,6 +144,13 @@ class AsyncTable(TableBase):
         """Sets the given columns of the rows with these keys. An absent key is skipped."""
         return await self._write_rows(data, "update", base_version, transaction_id)
 
+    async def increment(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
+        """Adds the given numbers to the columns of the rows with these keys, with no conflict.
+
+        A stored null counts as 0. An absent key is skipped, and so is an amount of `None`.
+        """
+        return await self._write_rows(data, "increment", None, transaction_id)
+
     async def _write_rows(
         self, data: Rows, mode: WriteMode, base_version: int | None, transaction_id: str | None
     ) -> CommitResult:

@@ -21,7 +21,7 @@ from ._results import VersionInfo
 
 DELIMITER = "$"
 Consistency = Literal["linearizable", "session"]
-WriteMode = Literal["append", "upsert", "update"]
+WriteMode = Literal["append", "upsert", "update", "increment"]
 
 
 class PrefetchPlan(TypedDict):

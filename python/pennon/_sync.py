@@ -161,6 +161,7 @@ class Table(_Wrapper[AsyncTable]):
     append = _derive_blocking_method(AsyncTable.append)
     upsert = _derive_blocking_method(AsyncTable.upsert)
     update = _derive_blocking_method(AsyncTable.update)
+    increment = _derive_blocking_method(AsyncTable.increment)
     delete = _derive_blocking_method(AsyncTable.delete)
     commit = _derive_blocking_method(AsyncTable.commit)
     search = _derive_blocking_method(AsyncTable.search)

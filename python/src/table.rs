@@ -99,6 +99,7 @@ impl Table {
             "append" => WriteOperation::Append,
             "upsert" => WriteOperation::Upsert,
             "update" => WriteOperation::Update,
+            "increment" => WriteOperation::Increment,
             _ => return Err(convert_error(error!(InvalidInput, "unknown write mode {mode:?}"))),
         };
         self.prepare_write(transaction_id, move |table, transaction_id| async move {

@@ -27,9 +27,9 @@ impl CommandOrder {
             Command::CreateTag { table_id, tag, .. }
             | Command::UpdateTag { table_id, tag, .. }
             | Command::DeleteTag { table_id, tag } => (Some(table_id), Some(tag)),
-            Command::SetRetention { table_id, .. } | Command::RenameTable { table_id, .. } => {
-                (Some(table_id), None)
-            }
+            Command::SetRetention { table_id, .. }
+            | Command::SetRowTtl { table_id, .. }
+            | Command::RenameTable { table_id, .. } => (Some(table_id), None),
             Command::CreateNamespace { path, .. }
             | Command::ReplaceNamespace { path, .. }
             | Command::DropNamespace { path } => (None, path.last()),

@@ -38,12 +38,15 @@ struct UploadProgress {
     progressed_at: Instant,
 }
 
-/// The Arrow IPC stream of `operation`, or else the number of rows that it deletes.
+/// The Arrow IPC stream of `operation`, or else the length of its other argument.
 pub(crate) fn get_operation_rows(operation: &mut WriteOperation) -> Result<&mut Bytes, usize> {
     match operation {
         WriteOperation::Append(rows)
         | WriteOperation::Upsert(rows)
-        | WriteOperation::Update(rows) => Ok(rows),
+        | WriteOperation::Update(rows)
+        | WriteOperation::Increment(rows) => Ok(rows),
+        WriteOperation::DeleteWhere(condition) => Err(condition.len()),
+        WriteOperation::AddColumns(schema) => Err(schema.len()),
         WriteOperation::Delete(RowSelector::RowIds(row_ids)) => Err(row_ids.len()),
         WriteOperation::Delete(RowSelector::Keys(keys))
         | WriteOperation::DeleteTypedKeys { keys, .. } => Err(keys.len()),

@@ -51,6 +51,15 @@ impl Table {
         self.write(None, base_version, operation).await
     }
 
+    /// As [`Self::update`], but adds each number to the stored one, which counts as 0 if it is null.
+    pub async fn increment(
+        &self,
+        schema: &Schema,
+        batches: &[RecordBatch],
+    ) -> Result<CommitResult> {
+        self.write(None, None, WriteOperation::Increment(encode_rows(schema, batches).await?)).await
+    }
+
     /// With a `base_version`, fails with `Conflict` if a later commit wrote one of the rows.
     pub async fn delete(
         &self,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, DataFile, DeletedRow, Fragment, FragmentId, KeyList, RowId, RowIdSequence,
+    Change, DataFile, DeletedRow, Fragment, FragmentId, KeyList, Predecessor, RowId, RowIdSequence,
     TableDefinition, TableId, TransactionId, Version,
 };
 
@@ -45,6 +45,9 @@ pub struct WriteIntent {
     pub omits_columns_since_ms: Option<u64>,
     /// As [`Change::transaction_properties`].
     pub transaction_properties: BTreeMap<String, String>,
+    /// `base_version` does not apply to their keys, and `replaced_rows` omits their rows.
+    #[serde(default)]
+    pub predecessors: Vec<Predecessor>,
 }
 
 /// Replaces fragments by others that hold the rows that were live in them at `read_version`.

@@ -77,6 +77,15 @@ pub struct TableInfo {
     /// Whether the table may also use the version numbers and fragment ids of those lost commits.
     #[serde(default)]
     pub may_repeat_versions: bool,
+    #[serde(default)]
+    pub row_ttl: Option<Box<RowTtl>>,
+}
+
+/// The table's primary deletes each row `ttl_s` after the time in its `column`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowTtl {
+    pub column: String,
+    pub ttl_s: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use crate::{
     Change, CommitRequest, CompactionIntent, Conflict, DeletedRow, Deletions, Delta, Error,
     Fragment, FragmentId, FragmentState, Index, Intent, Lineage, Operation, Renumbering, Result,
     RowAddress, RowId, RowIdSequence, TableDefinition, TableHistory, TableState, Version,
-    VersionSequence, WriteIntent, ensure, error,
+    VersionSequence, WriteIntent, ensure, error, predecessors::resolve_predecessors,
 };
 
 /// Checks `request` against `history`, which includes the commits in flight, and assigns its
@@ -26,7 +26,7 @@ pub fn resolve_commit(
         Intent::Create { definition, write } => {
             ensure!(!is_created, AlreadyExists, "table {} already has a version", head.table_id);
             let mut change = start_change(head);
-            add_fragments(&mut change, head, definition, write, &[])?;
+            add_fragments(&mut change, head, definition, write, std::iter::empty())?;
             change.definition = Some(definition.clone());
             (Operation::Create, change)
         }
@@ -71,7 +71,7 @@ fn start_change(head: &TableState) -> Change {
     }
 }
 
-fn build_conflict(winning_version: Version, message: String) -> Error {
+pub(crate) fn build_conflict(winning_version: Version, message: String) -> Error {
     Error::from_conflict(Conflict { winning_version, key: None, row_id: None }, message)
 }
 
@@ -129,7 +129,12 @@ fn resolve_write(history: &TableHistory, write: &WriteIntent) -> Result<(Operati
     let mut rows: Vec<DeletedRow> = write.replaced_rows.iter().map(|(_, row)| *row).collect();
     rows.extend(&write.deleted_rows);
     let base_version = write.base_version.min(write.resolved_version);
-    history.check_conflicts(base_version, &write.written_keys, &write.list_row_ids())?;
+    let mut predecessor_rows = Vec::new();
+    let keys = match write.predecessors.is_empty() {
+        true => &write.written_keys,
+        false => &resolve_predecessors(history, write, &mut predecessor_rows)?,
+    };
+    history.check_conflicts(base_version, keys, &write.list_row_ids())?;
     check_absent_rows(history, write)?;
     if !write.fragments.is_empty() && write.schema_hash != head.definition.schema_hash {
         let message = format!("the schema changed after base version {base_version}");
@@ -138,7 +143,15 @@ fn resolve_write(history: &TableHistory, write: &WriteIntent) -> Result<(Operati
     follow_relocations(history, write.resolved_version, &mut rows)?;
 
     let mut change = start_change(head);
-    add_fragments(&mut change, head, &head.definition, write, &rows[..write.replaced_rows.len()])?;
+    let replaced_rows = write.replaced_rows.iter().zip(&rows).map(|(it, row)| (it.0, *row));
+    if predecessor_rows.is_empty() {
+        add_fragments(&mut change, head, &head.definition, write, replaced_rows)?;
+    } else {
+        let mut replaced_rows = Vec::from_iter(replaced_rows.chain(predecessor_rows));
+        replaced_rows.sort_unstable_by_key(|(index, _)| *index);
+        rows.splice(..write.replaced_rows.len(), replaced_rows.iter().map(|(_, row)| *row));
+        add_fragments(&mut change, head, &head.definition, write, replaced_rows.into_iter())?;
+    }
     let operation = match (write.fragments.is_empty(), rows.is_empty()) {
         (true, _) => Operation::Delete,
         (false, true) => Operation::Append,
@@ -173,7 +186,7 @@ fn check_absent_rows(history: &TableHistory, write: &WriteIntent) -> Result<()> 
 
 /// Moves addresses of `resolved_version` to where compactions and renumberings have since put the
 /// rows. Fails unless each row is then live in the head.
-fn follow_relocations(
+pub(crate) fn follow_relocations(
     history: &TableHistory,
     resolved_version: Version,
     rows: &mut [DeletedRow],
@@ -274,13 +287,13 @@ impl CreationVersions<'_> {
     }
 }
 
-/// Adds the fragments and keys of `write`. `replaced_rows` are those of `write`, at the head.
+/// Adds the fragments and keys of `write`. `replaced_rows` are as in `write`, at the head.
 fn add_fragments(
     change: &mut Change,
     head: &TableState,
     definition: &TableDefinition,
     write: &WriteIntent,
-    replaced_rows: &[DeletedRow],
+    replaced_rows: impl Iterator<Item = (u32, DeletedRow)>,
 ) -> Result<()> {
     let version = head.version.get_next();
     let row_count: u64 = write.fragments.iter().map(|new| u64::from(new.row_count)).sum();
@@ -288,8 +301,7 @@ fn add_fragments(
         let message = format!("the table has a primary key since version {}", write.base_version);
         return Err(build_conflict(head.version, message));
     }
-    let indexes = write.replaced_rows.iter().map(|(index, _)| u64::from(*index));
-    let mut replacements = indexes.zip(replaced_rows).peekable();
+    let mut replacements = replaced_rows.map(|(index, row)| (u64::from(index), row)).peekable();
     let (mut row_index, mut creation_versions) = (0, CreationVersions { head, last_run: None });
     for new_fragment in &write.fragments {
         ensure!(new_fragment.row_count > 0, InvalidInput, "a new fragment has no rows");

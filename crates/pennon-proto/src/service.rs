@@ -97,6 +97,12 @@ pub enum WriteOperation {
         /// An Arrow IPC stream with no rows, whose only field is the type of `keys`.
         key_schema: Bytes,
     },
+    /// As `Update`, but each value other than the key is added to the stored one.
+    Increment(Bytes),
+    /// Deletes the rows that match a SQL condition, as that of a search.
+    DeleteWhere(String),
+    /// Adds the nullable columns of an Arrow IPC stream with no rows. Their values are null.
+    AddColumns(Bytes),
 }
 
 /// Answered with a [`pennon_core::CommitResult`].

@@ -25,6 +25,7 @@ mod encode;
 mod extension;
 mod flat;
 mod hash;
+mod increment;
 mod ipc;
 mod keys;
 mod layout;
@@ -43,6 +44,7 @@ pub use convert::MAX_JSON_DEPTH;
 pub use distances::{DISTANCE_COLUMN, append_distances};
 pub use flat::{FlatBatch, FlatColumn};
 pub use hash::hash_rows;
+pub use increment::add_amounts;
 pub use ipc::{
     IpcMessageKind, IpcStreamDecoder, build_stream_error, describe_ipc_message,
     measure_ipc_messages, read_ipc_stream, write_ipc_stream,

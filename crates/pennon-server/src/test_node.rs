@@ -114,6 +114,7 @@ impl TestNode {
             is_compaction_paused: false,
             adoption_incarnation: 0,
             may_repeat_versions: false,
+            row_ttl: None,
             tags: Default::default(),
             properties: Default::default(),
         };

@@ -156,6 +156,10 @@ impl CatalogState {
                     self.change_metadata(MetadataChange::Table(*table_id, Some(info.into())));
                 }
             }
+            Command::SetRowTtl { table_id, ttl } => {
+                self.get_table(*table_id)?;
+                self.update_table_info(*table_id, |info| info.row_ttl = ttl.clone().map(Box::new));
+            }
             Command::AcquireLease { table_id, kind, duration_s } => {
                 return self
                     .acquire_lease(*table_id, *kind, *duration_s, context)

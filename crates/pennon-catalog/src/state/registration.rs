@@ -238,5 +238,6 @@ fn build_table_info(
         properties: properties.into(),
         adoption_incarnation: 0,
         may_repeat_versions: false,
+        row_ttl: None,
     })
 }

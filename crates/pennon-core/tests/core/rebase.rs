@@ -480,3 +480,63 @@ fn conflict_check_of_a_large_write_finds_the_newest_winner() {
     // Version 5 wrote row 0 under key 1, which the write does not name.
     assert_eq!(find_winner(2, 0), Some(Version(4)));
 }
+
+/// Replaces the row of key 1, which it has read from the last write of `harness`.
+fn build_successor(harness: &mut Harness, read_version: Version) -> WriteIntent {
+    let head = harness.history.get_head();
+    let delta = harness.history.get_delta(head.version).unwrap();
+    let predecessor = Predecessor {
+        transaction_id: delta.transaction_id,
+        file_id: delta.change.added_fragments.first().map(|state| state.fragment.files[0].id),
+        read_version,
+        key_indexes: vec![0],
+    };
+    let mut write = WriteIntent {
+        base_version: read_version,
+        resolved_version: read_version,
+        fragments: vec![NewFragment { files: harness.add_file(vec![(1, 99)]), row_count: 1 }],
+        predecessors: vec![predecessor],
+        ..WriteIntent::default()
+    };
+    write.written_keys.push_integer(1);
+    write
+}
+
+#[test]
+fn write_lands_only_directly_after_the_attempt_that_it_builds_on() {
+    let mut harness = Harness::new();
+    let read_version = harness.write(&[1], false, 0).unwrap().version;
+    harness.write(&[2, 1], false, 0).unwrap();
+    let write = build_successor(&mut harness, read_version);
+    let head_version = harness.history.get_head().version;
+    let changes: [&dyn Fn(&mut Predecessor); 4] = [
+        &|it| it.file_id = Some(FileId::new(77, 0)),
+        &|it| it.file_id = None,
+        &|it| it.transaction_id = TransactionId::new(77, 0),
+        &|it| it.read_version = head_version,
+    ];
+    for change_predecessor in changes {
+        let mut write = write.clone();
+        change_predecessor(&mut write.predecessors[0]);
+        let error = harness.commit(Intent::Write(write), &[1]).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Conflict);
+    }
+    harness.write(&[2], false, 0).unwrap();
+    harness.exhaust_fragment_ids();
+    harness.commit(Intent::Renumbering, &[]).unwrap();
+    let result = harness.commit(Intent::Write(write.clone()), &[1]).unwrap();
+    assert_eq!(result.row_ids.get_row_id(0), Some(RowId(0)));
+    let rows = harness.scan(harness.history.get_head());
+    assert_eq!(Vec::from_iter(rows.iter().filter(|row| row.0 == 1).map(|row| row.1)), [99]);
+    assert_eq!(harness.commit(Intent::Write(write), &[1]).unwrap_err().kind, ErrorKind::Conflict);
+}
+
+#[test]
+fn successor_of_a_write_without_the_row_inserts_it() {
+    let mut harness = Harness::new();
+    let read_version = harness.write(&[2], false, 0).unwrap().version;
+    harness.write(&[1], true, 0).unwrap();
+    let write = build_successor(&mut harness, read_version);
+    let result = harness.commit(Intent::Write(write), &[1]).unwrap();
+    assert_eq!(result.row_ids.get_row_id(0), Some(RowId(1)));
+}

@@ -98,6 +98,7 @@ impl ModelTable {
             resolved_next_row_id: 0,
             omits_columns_since_ms: None,
             transaction_properties: Default::default(),
+            predecessors: Vec::new(),
         }));
         rows.retain(|key, _| !deleted_keys.contains(key));
         let row_ids = delta.get_commit_result().row_ids;
@@ -138,6 +139,7 @@ impl ModelTable {
             resolved_next_row_id: 0,
             omits_columns_since_ms: None,
             transaction_properties: Default::default(),
+            predecessors: Vec::new(),
         }));
         let row = (delta.get_commit_result().row_ids.get_row_id(0)?, delta.version);
         delta.operation = Operation::Lance { transaction: Default::default(), is_row_level: true };

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use pennon_core::{
     ApiKeyHash, ApiKeyInfo, Delta, Error, LeaseId, NamespacePath, NodeId, RequestDigest, Result,
-    TableId, TableInfo, TableName, TableState, Version, error,
+    RowTtl, TableId, TableInfo, TableName, TableState, Version, error,
 };
 use serde::{Deserialize, Serialize};
 
@@ -192,6 +192,11 @@ pub enum Command {
         name: TableName,
         table_id: TableId,
         is_cluster_admin: bool,
+    },
+    /// `None` ends the expiry of rows. The cache node that sends it has checked the column.
+    SetRowTtl {
+        table_id: TableId,
+        ttl: Option<RowTtl>,
     },
 }
 

@@ -118,7 +118,7 @@ pub async fn write_upload(
         UploadTarget::Write(request) => {
             let options = WriteOptions::from_request(&request);
             let (mode, _) = WriteMode::split_operation(request.operation)
-                .map_err(|_| error!(InvalidInput, "a delete has no rows to upload"))?;
+                .map_err(|_| error!(InvalidInput, "the operation has no rows to upload"))?;
             let write = write::write_stream(
                 writer,
                 &transaction,

@@ -104,6 +104,13 @@ pub struct RejectedRows {
     pub fragment: Option<NewFragment>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum KeyAccess {
+    Exclusive,
+    /// For the writes that the table's edit queue orders among themselves.
+    Shared,
+}
+
 /// The position of a write in arrival order. A retry inherits it.
 pub type SequenceNumber = u64;
 
@@ -125,6 +132,7 @@ enum Status {
 struct Claim {
     writer_id: u64,
     key_hashes: KeyHashes,
+    access: KeyAccess,
     status: Status,
 }
 
@@ -133,9 +141,10 @@ struct State {
     /// The last sequence number or reservation id.
     last_id: u64,
     claims: HashMap<SequenceNumber, Claim>,
-    /// The claims on each key: the one that has locked it, and then the others by age. None is empty.
+    /// The claims on each key, oldest first. None is empty.
     queues: HashMap<KeyHash, SmallVec<[SequenceNumber; 2]>>,
     bulk_claims: Vec<SequenceNumber>,
+    exclusive_count: usize,
     /// The writer id of each reservation.
     reservations: BTreeSet<(u64, SequenceNumber)>,
 }
@@ -160,7 +169,7 @@ impl KeyArbiter {
         self: &Arc<Self>,
         writer_id: u64,
         base_version: Option<Version>,
-        key_hashes: KeyHashes,
+        (key_hashes, access): (KeyHashes, KeyAccess),
         previous_number: Option<SequenceNumber>,
     ) -> KeyClaim {
         let mut state = self.0.lock();
@@ -178,14 +187,14 @@ impl KeyArbiter {
             .filter(|number| *number <= state.last_id && !state.claims.contains_key(number));
         let sequence_number = reservation.or(previous_number).unwrap_or_else(|| state.create_id());
         let status = Status::Waiting { is_retry: reservation.is_some(), wakeup: None };
-        state.insert_claim(sequence_number, Claim { writer_id, key_hashes, status });
+        state.insert_claim(sequence_number, Claim { writer_id, key_hashes, access, status });
         let mut rejected_rows = None;
-        if let Some(Claim { key_hashes, status: Status::Reserved { rows, .. }, .. }) =
-            previous_claim
-        {
+        if let Some(claim) = previous_claim {
             // The retry may have fewer keys.
-            state.wake_waiters(&key_hashes, |_| false);
-            rejected_rows = rows;
+            state.wake_waiters(&claim, |_| false);
+            if let Status::Reserved { rows, .. } = claim.status {
+                rejected_rows = rows;
+            }
         }
         KeyClaim { arbiter: self.clone(), sequence_number, rejected_rows, remote_guard: None }
     }
@@ -202,7 +211,7 @@ impl KeyArbiter {
         {
             // The other losers may not retry either. Their reservations must expire together.
             let claim = state.remove_claim(sequence_number);
-            state.wake_waiters(&claim.key_hashes, |_| true);
+            state.wake_waiters(&claim, |_| true);
         }
     }
 }
@@ -223,16 +232,6 @@ impl State {
         numbers.chain(self.iter_bulk_overlaps(hashes, is_selected))
     }
 
-    /// As [`Self::iter_overlaps`], with only the first claim of each queue.
-    fn iter_first_overlaps(
-        &self,
-        hashes: &KeyHashes,
-        is_selected: impl Fn(&SequenceNumber) -> bool + Copy,
-    ) -> impl Iterator<Item = SequenceNumber> {
-        let numbers = self.iter_queues(hashes).map(|queue| queue[0]).filter(is_selected);
-        numbers.chain(self.iter_bulk_overlaps(hashes, is_selected))
-    }
-
     fn iter_queues(&self, hashes: &KeyHashes) -> impl Iterator<Item = &[SequenceNumber]> {
         let hashes = if self.queues.is_empty() { &[] } else { &hashes.0[..] };
         hashes.iter().filter_map(|hash| Some(&self.queues.get(hash)?[..]))
@@ -247,9 +246,20 @@ impl State {
         numbers.filter(|number| self.claims[number].key_hashes.intersects(hashes))
     }
 
-    fn is_ahead(&self, other: SequenceNumber, sequence_number: SequenceNumber) -> bool {
-        other < sequence_number
-            || (other > sequence_number && matches!(self.claims[&other].status, Status::Locked))
+    /// Whether a claim that excludes this one is older, or has locked one of its keys.
+    fn is_blocked(&self, sequence_number: SequenceNumber) -> bool {
+        let Claim { key_hashes, access, .. } = &self.claims[&sequence_number];
+        // The queues of a hot key are long, and often hold only shared claims.
+        if *access == KeyAccess::Shared && self.exclusive_count == 0 {
+            return false;
+        }
+        let is_blocking = |&number: &SequenceNumber| {
+            let other = &self.claims[&number];
+            let is_locked = matches!(other.status, Status::Locked);
+            (number < sequence_number || (number > sequence_number && is_locked))
+                && [*access, other.access].contains(&KeyAccess::Exclusive)
+        };
+        self.iter_overlaps(key_hashes, is_blocking).next().is_some()
     }
 
     fn insert_claim(&mut self, sequence_number: SequenceNumber, claim: Claim) {
@@ -257,18 +267,18 @@ impl State {
             self.bulk_claims.push(sequence_number);
         } else {
             for &hash in &claim.key_hashes.0 {
-                let index = self.queues.get(&hash).map_or(0, |queue| {
-                    queue.partition_point(|&other| self.is_ahead(other, sequence_number))
-                });
-                self.queues.entry(hash).or_default().insert(index, sequence_number);
+                let queue = self.queues.entry(hash).or_default();
+                queue.insert(queue.partition_point(|&it| it < sequence_number), sequence_number);
             }
         }
+        self.exclusive_count += usize::from(claim.access == KeyAccess::Exclusive);
         self.claims.insert(sequence_number, claim);
     }
 
     fn remove_claim(&mut self, sequence_number: SequenceNumber) -> Claim {
         let claim = self.claims.remove(&sequence_number).expect("the claim exists");
         self.reservations.remove(&(claim.writer_id, sequence_number));
+        self.exclusive_count -= usize::from(claim.access == KeyAccess::Exclusive);
         if claim.key_hashes.is_bulk() {
             self.bulk_claims.retain(|&other| other != sequence_number);
         } else {
@@ -288,21 +298,31 @@ impl State {
         claim
     }
 
-    /// Wakes the first waiter for each of `hashes`, and each other for whose `is_retry` the result
-    /// of `is_woken` is true.
-    fn wake_waiters(&self, hashes: &KeyHashes, is_woken: impl Fn(bool) -> bool) {
-        let wake_waiter = |number, is_first: bool| {
-            if let Status::Waiting { is_retry, wakeup: Some(wakeup) } = &self.claims[&number].status
+    /// Call it once `released` no longer holds its keys. For each key, it wakes the waiters that are
+    /// now first, and each other for whose `is_retry` the result of `is_woken` is true.
+    fn wake_waiters(&self, released: &Claim, is_woken: impl Fn(bool) -> bool) {
+        let is_release_shared = released.access == KeyAccess::Shared;
+        if is_release_shared && self.exclusive_count == 0 {
+            return;
+        }
+        let wake_waiter = |claim: &Claim, is_first: bool| {
+            if let Status::Waiting { is_retry, wakeup: Some(wakeup) } = &claim.status
                 && (is_first || is_woken(*is_retry))
+                && !(is_release_shared && claim.access == KeyAccess::Shared)
             {
                 wakeup.notify_one();
             }
         };
-        for queue in self.iter_queues(hashes) {
-            queue.iter().enumerate().for_each(|(index, &number)| wake_waiter(number, index == 0));
+        for queue in self.iter_queues(&released.key_hashes) {
+            let mut is_shared_so_far = true;
+            for (index, claim) in queue.iter().map(|number| &self.claims[number]).enumerate() {
+                is_shared_so_far &= claim.access == KeyAccess::Shared;
+                wake_waiter(claim, index == 0 || is_shared_so_far);
+            }
         }
         let is_waiting = |number: &_| matches!(self.claims[number].status, Status::Waiting { .. });
-        self.iter_bulk_overlaps(hashes, is_waiting).for_each(|number| wake_waiter(number, true));
+        let bulk_numbers = self.iter_bulk_overlaps(&released.key_hashes, is_waiting);
+        bulk_numbers.for_each(|number| wake_waiter(&self.claims[&number], true));
     }
 }
 
@@ -342,7 +362,7 @@ impl KeyClaim {
             Status::Reserved { reservation_id, min_base_version, rows: rows.map(Box::new) };
         state.insert_claim(sequence_number, claim);
         // An older write may have been waiting for the lock.
-        state.wake_waiters(&state.claims[&sequence_number].key_hashes, |_| false);
+        state.wake_waiters(&state.claims[&sequence_number], |_| false);
         drop(state);
         tokio::spawn(async move {
             tokio::time::sleep(RESERVATION_TIMEOUT).await;
@@ -353,12 +373,8 @@ impl KeyClaim {
     /// If the keys cannot be locked, returns what to wait for, and whether the write is a retry.
     pub fn try_lock(&mut self) -> Option<(Arc<Notify>, bool)> {
         let (mut state, number) = (self.arbiter.0.lock(), self.sequence_number);
-        let Claim { key_hashes, status, .. } = &state.claims[&number];
-        let is_blocked = !matches!(status, Status::Locked)
-            && state
-                .iter_first_overlaps(key_hashes, |it| state.is_ahead(*it, number))
-                .next()
-                .is_some();
+        let is_blocked =
+            !matches!(state.claims[&number].status, Status::Locked) && state.is_blocked(number);
         match &mut state.claims.get_mut(&number).expect("the claim exists").status {
             Status::Waiting { is_retry, wakeup } if is_blocked => {
                 Some((wakeup.get_or_insert_default().clone(), *is_retry))
@@ -375,10 +391,10 @@ impl Drop for KeyClaim {
     fn drop(&mut self) {
         if self.sequence_number != 0 {
             let mut state = self.arbiter.0.lock();
-            let Claim { key_hashes, status, .. } = state.remove_claim(self.sequence_number);
+            let claim = state.remove_claim(self.sequence_number);
             // A first attempt learns of a conflict at once, since its writer may not want to retry.
-            state.wake_waiters(&key_hashes, |is_retry| {
-                !is_retry && matches!(status, Status::Locked)
+            state.wake_waiters(&claim, |is_retry| {
+                !is_retry && matches!(claim.status, Status::Locked)
             });
         }
     }
@@ -397,11 +413,20 @@ mod tests {
     const COMMIT_DURATION: Duration = Duration::from_millis(10);
 
     fn claim_keys(arbiter: &Arc<KeyArbiter>, writer_id: u64, hashes: &[u64]) -> KeyClaim {
+        claim_with_access(arbiter, writer_id, hashes, KeyAccess::Exclusive)
+    }
+
+    fn claim_with_access(
+        arbiter: &Arc<KeyArbiter>,
+        writer_id: u64,
+        hashes: &[u64],
+        access: KeyAccess,
+    ) -> KeyClaim {
         let row_ids: Vec<_> = hashes.iter().copied().map(RowId).collect();
         arbiter.claim_keys(
             writer_id,
             Some(BASE_VERSION),
-            KeyHashes::new(&KeyList::default(), &row_ids),
+            (KeyHashes::new(&KeyList::default(), &row_ids), access),
             None,
         )
     }
@@ -438,12 +463,18 @@ mod tests {
         let (key_hashes, number) = (first.clone_key_hashes(), first.get_sequence_number());
         drop(first);
         assert!(try_lock(&mut second));
-        let mut restarted = arbiter.claim_keys(1, None, key_hashes.clone(), Some(number));
+        let mut restarted =
+            arbiter.claim_keys(1, None, (key_hashes.clone(), KeyAccess::Exclusive), Some(number));
         assert!(!try_lock(&mut restarted));
         drop(second);
         assert!(!try_lock(&mut third) && try_lock(&mut restarted));
         for (previous_number, expected_number) in [(number, 4), (100, 5)] {
-            let claim = arbiter.claim_keys(4, None, key_hashes.clone(), Some(previous_number));
+            let claim = arbiter.claim_keys(
+                4,
+                None,
+                (key_hashes.clone(), KeyAccess::Exclusive),
+                Some(previous_number),
+            );
             assert_eq!(claim.get_sequence_number(), expected_number);
         }
     }
@@ -488,6 +519,20 @@ mod tests {
             assert_eq!(run_writers(40, max_attempt_count).await.1.len(), max_attempt_count);
             assert!(started_at.elapsed() < 3 * RESERVATION_TIMEOUT);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn shared_claims_overlap_and_do_not_pass_an_exclusive_one() {
+        let (arbiter, started_at) = (Arc::default(), Instant::now());
+        let share_key = |writer_id| claim_with_access(&arbiter, writer_id, &[1], KeyAccess::Shared);
+        let hold_key = async |mut claim: KeyClaim| {
+            claim.lock_keys(|| Ok::<_, ()>(())).await.unwrap();
+            sleep(COMMIT_DURATION).await;
+            started_at.elapsed().as_millis() / COMMIT_DURATION.as_millis()
+        };
+        let claims =
+            [share_key(1), share_key(2), claim_keys(&arbiter, 3, &[1]), share_key(4), share_key(5)];
+        assert_eq!(join_all(claims.map(hold_key)).await, [1, 1, 2, 3, 3]);
     }
 
     #[test]

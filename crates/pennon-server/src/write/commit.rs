@@ -17,7 +17,7 @@ use pennon_rows::{check_keys, convert_typed_keys, encode_keys};
 
 use super::{
     Transaction, WriteOptions, Writer,
-    arbiter::{KeyClaim, KeyHashes, RejectedRows, SequenceNumber},
+    arbiter::{KeyAccess, KeyClaim, KeyHashes, RejectedRows, SequenceNumber},
     keys::{KeyListSize, check_key_count, remove_repeated_keys},
     memory::{WorkingMemory, run_step},
     stored_keys::read_key_column,
@@ -191,12 +191,12 @@ impl<'a> Write<'a> {
         }
     }
 
-    pub fn claim_keys(&self, keys: &KeyList, row_ids: &[RowId]) -> KeyClaim {
+    pub fn claim_keys(&self, keys: &KeyList, row_ids: &[RowId], access: KeyAccess) -> KeyClaim {
         let state = self.writer.get_table_state(self.options.table_id);
         let claim = state.arbiter.claim_keys(
             self.options.writer_id,
             self.options.base_version,
-            KeyHashes::new(keys, row_ids),
+            (KeyHashes::new(keys, row_ids), access),
             self.sequence_number.get().copied(),
         );
         self.sequence_number.get_or_init(|| claim.get_sequence_number());
@@ -204,7 +204,10 @@ impl<'a> Write<'a> {
     }
 
     pub async fn lock_keys(&self, keys: &KeyList, row_ids: &[RowId]) -> Result<KeyClaim> {
-        self.lock_claim(self.claim_keys(keys, row_ids), keys, row_ids, || None).await
+        self.lock_claim(self.claim_keys(keys, row_ids, KeyAccess::Exclusive), keys, row_ids, || {
+            None
+        })
+        .await
     }
 
     /// After a conflict, the write's retry gets the result of `describe_rows`.
@@ -336,18 +339,29 @@ impl<'a> Write<'a> {
                 guard
             }
         };
+        let request = self.build_request(write, schemas, fragments.to_vec(), base_version);
+        self.writer.submit_admitted_commit(&self.table, request, Some(self.transaction)).await
+    }
+
+    /// Completes the result of [`Self::resolve_intent`].
+    pub fn build_request(
+        &self,
+        mut write: WriteIntent,
+        schemas: &Schemas,
+        fragments: Vec<NewFragment>,
+        base_version: Option<Version>,
+    ) -> CommitRequest {
         write.base_version = base_version.unwrap_or(write.resolved_version);
         write.schema_hash = schemas.definition.schema_hash;
         write.omits_columns_since_ms =
             self.may_omit_columns.then_some(self.transaction.started_at_ms);
-        write.fragments = fragments.to_vec();
+        write.fragments = fragments;
         let (table_id, intent) = (self.options.table_id, Intent::Write(write));
-        let request = CommitRequest { transaction_id: self.transaction.get_id(), table_id, intent };
-        self.writer.submit_admitted_commit(&self.table, request, Some(self.transaction)).await
+        CommitRequest { transaction_id: self.transaction.get_id(), table_id, intent }
     }
 
     /// The resolved version, rows and keys of the intent, at this node's head.
-    async fn resolve_intent(
+    pub async fn resolve_intent(
         &self,
         schemas: &Schemas,
         effect: Effect,

@@ -10,10 +10,11 @@ use pennon_rows::check_no_omitted_fields;
 
 use super::{
     WriteMode,
-    arbiter::{KeyClaim, RejectedRows},
+    arbiter::{KeyAccess, KeyClaim, RejectedRows},
     commit::{Effect, Write, get_key_field},
     input::{Input, Segment},
     memory::{WorkingMemory, run_step},
+    queued_edits::MAX_QUEUED_ROW_COUNT,
     staging::{FileBuilder, FileStager, StagedRows},
 };
 use crate::pages::Schemas;
@@ -72,9 +73,14 @@ impl Write<'_> {
         let stager = FileStager { writer, info: &info, schemas, may_share_object, is_append };
         let effect = if is_append { Effect::Refuse } else { Effect::Replace };
         if !is_append {
-            get_key_field(schemas, "an upsert or update")?;
-            check_no_omitted_fields(&*input.decode_schema()?, schemas.lance.get_arrow_schema())?;
-            if mode == WriteMode::Update || self.may_omit_columns {
+            get_key_field(schemas, "an upsert, update or increment")?;
+            if mode != WriteMode::Increment {
+                check_no_omitted_fields(
+                    &*input.decode_schema()?,
+                    schemas.lance.get_arrow_schema(),
+                )?;
+            }
+            if mode != WriteMode::Upsert || self.may_omit_columns {
                 input.receive_all_segments().await?;
                 return self.merge_rows(mode, stager, input.get_segments()).boxed().await;
             }
@@ -84,7 +90,13 @@ impl Write<'_> {
                 .writer
                 .create_memory(stager.estimate_memory_bytes(segment))
                 .with_message(segment.get_message_bytes());
-            return run_step!(memory, self.insert_segment(effect, stager, segment, &mut memory));
+            let result =
+                run_step!(memory, self.insert_segment(effect, stager, segment, &mut memory))?;
+            drop(memory);
+            return match result {
+                Some(result) => Ok(result),
+                None => self.merge_rows(mode, stager, input.get_segments()).boxed().await,
+            };
         }
         let (staged, mut memory) =
             stager.stage_input(input, effect == Effect::Replace).boxed().await?;
@@ -93,14 +105,23 @@ impl Write<'_> {
         self.commit_rows(claim, schemas, effect, &staged.fragments, &rows, &mut memory).await
     }
 
+    /// `None` if the write should join the queued edits of its keys. An exclusive lock would make it
+    /// wait for their uploads, and the next edits wait for it.
     async fn insert_segment(
         &self,
         effect: Effect,
         stager: FileStager<'_>,
         segment: &Segment,
         memory: &mut WorkingMemory,
-    ) -> Result<CommitResult> {
+    ) -> Result<Option<CommitResult>> {
         let files = stager.convert_segment(segment, memory).await?;
+        if effect == Effect::Replace
+            && self.may_queue_edit(segment)
+            && files.get_keys().len() <= MAX_QUEUED_ROW_COUNT
+            && self.writer.get_table_state(stager.info.id).edits.contains_any_key(files.get_keys())
+        {
+            return Ok(None);
+        }
         // A write with a base version loses to any commit of its keys, so one of a single file
         // claims them before its upload. Any other write holds them only for the commit.
         let is_claimed_early = self.options.base_version.is_some()
@@ -115,7 +136,8 @@ impl Write<'_> {
         };
         memory.require_commit(staged.key_size.estimate_commit_bytes(0))?;
         let rows = RowSelector::Keys(staged.keys);
-        self.commit_rows(claim, stager.schemas, effect, &staged.fragments, &rows, memory).await
+        (self.commit_rows(claim, stager.schemas, effect, &staged.fragments, &rows, memory).await)
+            .map(Some)
     }
 
     /// Returns once the keys are locked and the file is uploaded.
@@ -130,7 +152,7 @@ impl Write<'_> {
         memory: &mut WorkingMemory,
     ) -> Result<(KeyClaim, StagedRows)> {
         let hash_input = || segment.hash_small_stream(schemas.definition.schema_hash);
-        let mut claim = self.claim_keys(files.get_keys(), &[]);
+        let mut claim = self.claim_keys(files.get_keys(), &[], KeyAccess::Exclusive);
         let rejected_rows = claim.rejected_rows.take().filter(|it| Some(it.hash) == hash_input());
         let Some(RejectedRows { hash, fragment }) = rejected_rows.map(|rows| *rows) else {
             let describe_rows = || Some(RejectedRows { hash: hash_input()?, fragment: None });

@@ -1,25 +1,23 @@
-//! Upserts and updates whose rows omit columns. They are read-modify-writes on the node.
+//! Increments, and upserts and updates whose rows omit columns. They are read-modify-writes on the node.
 //!
 //! The omitted values are copied from the latest rows. The commit's base is a version from before the
 //! first copy, so the catalog rejects it if a copy is stale. The segments with a changed row are then
 //! read and staged again. The keys are locked throughout, so that only a commit through another
-//! node causes that.
+//! node causes that. A small write first tries [`super::queued_edits`].
 
 use std::time::{Duration, Instant};
 
-use arrow::{
-    array::{BooleanArray, RecordBatch},
-    compute::filter_record_batch,
-};
+use arrow::array::RecordBatch;
 use futures::future::Either;
 use pennon_core::{CommitResult, ErrorKind, KeyList, Result, Version, error};
 use pennon_proto::service::RowSelector;
-use pennon_rows::{encode_keys, may_omit_column, measure_rows};
+use pennon_rows::{may_omit_column, measure_rows};
 
 use super::{
     WriteMode,
-    arbiter::KeyHash,
+    arbiter::{KeyAccess, KeyClaim, KeyHash},
     commit::{Effect, Write, get_key_field, is_lost_race},
+    given_rows::GivenRows,
     input::{RowReader, Segment},
     keys::KeyListSize,
     memory::{WorkingMemory, run_step},
@@ -71,17 +69,50 @@ impl Write<'_> {
         stager: FileStager<'_>,
         segments: &[Segment],
     ) -> Result<CommitResult> {
+        let create_memory = || {
+            let estimates = segments.iter().map(|segment| stager.estimate_memory_bytes(segment));
+            self.writer
+                .create_memory(estimates.fold(MAX_INLINE_BYTES, usize::max))
+                .with_message(segments.iter().map(Segment::get_message_bytes).sum())
+        };
+        if let [segment] = segments
+            && self.may_queue_edit(segment)
+        {
+            let mut memory = create_memory();
+            if let Some(result) =
+                run_step!(memory, self.commit_queued_edit(mode, stager, segment, &mut memory))?
+            {
+                return Ok(result);
+            }
+        }
         // A row that a lagging node does not know yet would otherwise count as new.
         self.pass_read_barrier().await?;
-        let estimates = segments.iter().map(|segment| stager.estimate_memory_bytes(segment));
-        let mut memory = self
-            .writer
-            .create_memory(estimates.fold(MAX_INLINE_BYTES, usize::max))
-            .with_message(segments.iter().map(Segment::get_message_bytes).sum());
+        let mut memory = create_memory();
         if segments.len() > 1 {
             memory = memory.with_long_timeout();
         }
-        run_step!(memory, self.merge_and_commit(mode, stager, segments, &mut memory))
+        run_step!(memory, Box::pin(self.merge_and_commit(mode, stager, segments, &mut memory)))
+    }
+
+    pub(super) async fn lock_merged_keys(
+        &self,
+        mut keys: KeyList,
+        access: KeyAccess,
+        memory: &mut WorkingMemory,
+    ) -> Result<KeyClaim> {
+        let mut claim = self.claim_keys(&keys, &[], access);
+        if claim.try_lock().is_some() {
+            // The queue of one key must not hold the memory that other tables' writes need, or that
+            // older writes need to join it. Only a write with a base version checks its keys again.
+            let key_size = KeyListSize::measure(&keys);
+            let mut key_bytes = key_size.estimate_list_bytes();
+            if self.options.base_version.is_none() {
+                (keys, key_bytes) = (KeyList::default(), size_of::<KeyHash>() * key_size.key_count);
+            }
+            memory.require_commit(key_bytes)?;
+            memory.release_spare_bytes();
+        }
+        self.lock_claim(claim, &keys, &[], || None).await
     }
 
     async fn merge_and_commit(
@@ -91,20 +122,9 @@ impl Write<'_> {
         segments: &[Segment],
         memory: &mut WorkingMemory,
     ) -> Result<CommitResult> {
-        let mut keys = stager.read_keys(segments, memory).await?;
-        let (mut claim, key_size) = (self.claim_keys(&keys, &[]), KeyListSize::measure(&keys));
-        if claim.try_lock().is_some() {
-            // The queue of one key must not hold the memory that other tables' writes need, or that
-            // older writes need to join it. Only a write with a base version checks its keys again.
-            let mut key_bytes = key_size.estimate_list_bytes();
-            if self.options.base_version.is_none() {
-                (keys, key_bytes) = (KeyList::default(), size_of::<KeyHash>() * key_size.key_count);
-            }
-            memory.require_commit(key_bytes)?;
-            memory.release_spare_bytes();
-        }
-        let mut claim = self.lock_claim(claim, &keys, &[], || None).await?;
-        drop(keys);
+        let keys = stager.read_keys(segments, memory).await?;
+        let key_size = KeyListSize::measure(&keys);
+        let mut claim = self.lock_merged_keys(keys, KeyAccess::Exclusive, memory).await?;
         let mut merged: Vec<Option<MergedSegment>> = segments.iter().map(|_| None).collect();
         let (mut attempt_count, mut validated_at) = (0, Instant::now());
         loop {
@@ -209,7 +229,7 @@ impl Write<'_> {
         let read_version = self.table.get_version();
         let (files, absent_keys) = (stager.start_files(), KeyList::default());
         let spooled_rows = match may_spool {
-            true => Box::pin(self.spool_stored_rows(stager, segment, memory)).await?,
+            true => Box::pin(self.spool_stored_rows(mode, stager, segment, memory)).await?,
             false => None,
         };
         let mut merge =
@@ -237,6 +257,7 @@ impl Write<'_> {
     /// `None` if each slice is to fetch its own rows, as it does when the spools are full.
     async fn spool_stored_rows(
         &self,
+        mode: WriteMode,
         stager: FileStager<'_>,
         segment: &Segment,
         memory: &mut WorkingMemory,
@@ -252,8 +273,11 @@ impl Write<'_> {
         )?;
         let key_name = get_key_field(stager.schemas, "an upsert")?.name();
         let columns = stager.schemas.lance.get_arrow_schema().fields().iter().map(|it| it.name());
-        let columns =
-            columns.filter(|name| *name == key_name || may_omit_column(&input_schema, name));
+        let columns = columns.filter(|name| {
+            mode == WriteMode::Increment
+                || *name == key_name
+                || may_omit_column(&input_schema, name)
+        });
         let spooled_rows = self.spool_rows(stager, &keys, columns.cloned().collect()).await;
         let spooled_rows = spooled_rows
             .inspect_err(|error| tracing::debug!(%error, "cannot spool stored rows"))
@@ -289,16 +313,11 @@ impl Write<'_> {
         rows: RecordBatch,
         memory: &mut WorkingMemory,
     ) -> Result<Option<usize>> {
-        let (lance, row_count) = (&stager.schemas.lance, rows.num_rows());
-        let (schema, key_name) =
-            (lance.get_arrow_schema(), get_key_field(stager.schemas, "an upsert")?.name());
+        let (schema, row_count) = (stager.schemas.lance.get_arrow_schema(), rows.num_rows());
         let given_bytes = measure_rows(&rows, schema);
         files.require_room(given_bytes, memory)?;
         memory.require_json_tree(&rows, schema)?;
-        let mut partial = lance.conform_partial_batch(&rows)?;
-        let keys = encode_keys(&partial.get_batch()[key_name])?;
-        let omitted_columns = partial.list_omitted_columns().into_iter();
-        let columns = omitted_columns.map(|index| schema.field(index).name()).chain([key_name]);
+        let given = GivenRows::new(*mode, stager.schemas, rows)?;
         let key_indexes = *merged_row_count..*merged_row_count + row_count;
         let (stored_bytes, decode_stored_rows) = match spooled_rows {
             Some(rows) => {
@@ -306,7 +325,7 @@ impl Write<'_> {
             }
             None => {
                 let fetch =
-                    self.fetch_stored_rows(stager, keys.clone(), columns.cloned().collect());
+                    self.fetch_stored_rows(stager, given.keys.clone(), given.list_stored_columns());
                 let Some(stored) = fetch.await? else { return Ok(None) };
                 let is_present = stored.reply.iter_rows().map(|row| row.is_some()).collect();
                 (
@@ -322,23 +341,11 @@ impl Write<'_> {
         let (is_present, stored_rows) = decode_stored_rows.await?;
         memory.require_json_tree(&stored_rows, schema)?;
 
-        let mut next_indices = 0..;
-        let mut stored_indices: Vec<_> =
-            is_present.iter().map(|is_present| is_present.then(|| next_indices.next())?).collect();
-        if *mode == WriteMode::Update && stored_indices.contains(&None) {
-            let keys = keys.iter().zip(&stored_indices).filter(|(_, index)| index.is_none());
-            keys.for_each(|(key, _)| absent_keys.push_encoded(key));
-            let is_present: BooleanArray = stored_indices.iter().map(Option::is_some).collect();
-            let rows = filter_record_batch(&rows, &is_present).map_err(|cause| {
-                error!(Internal, "cannot skip the rows of absent keys: {cause}")
-            })?;
-            partial = lance.conform_partial_batch(&rows)?;
-            stored_indices.retain(Option::is_some);
-        }
-        let merged_rows = partial.merge_stored_rows(&stored_rows, &stored_indices);
+        given.iter_skipped_keys(&is_present).for_each(|key| absent_keys.push_encoded(key));
+        let merged_rows = given.merge_stored_rows(&is_present, &stored_rows);
         if merged_rows.is_err() {
             // A row lacks a required value if its key was deleted after the base version.
-            self.check_conflicts(&keys, &[]).await?;
+            self.check_conflicts(&given.keys, &[]).await?;
         }
         files.push_rows(merged_rows?)?;
         Ok(Some(stored_bytes))

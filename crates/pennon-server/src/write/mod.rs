@@ -8,12 +8,15 @@ mod arbiter;
 mod caller;
 mod commit;
 mod create;
+mod edit_queue;
+mod given_rows;
 mod input;
 mod insert;
 mod inserted_rows;
 mod keys;
 mod memory;
 mod merge;
+mod queued_edits;
 mod remote_claims;
 mod routing;
 mod spooled_rows;
@@ -41,21 +44,30 @@ pub enum WriteMode {
     Append,
     Upsert,
     Update,
+    Increment,
+}
+
+/// A write that has no Arrow IPC stream of rows.
+pub enum RowlessWrite {
+    /// With the schema of its keys, unless they are in the table's type.
+    Delete(RowSelector, Option<Bytes>),
+    DeleteWhere(String),
+    AddColumns(Bytes),
 }
 
 impl WriteMode {
-    /// The mode and the Arrow IPC stream of `operation`, or else the rows that it deletes and the
-    /// schema of their keys.
-    pub fn split_operation(
-        operation: WriteOperation,
-    ) -> Result<(Self, Bytes), (RowSelector, Option<Bytes>)> {
+    /// The mode and the Arrow IPC stream of `operation`, if it has rows.
+    pub fn split_operation(operation: WriteOperation) -> Result<(Self, Bytes), RowlessWrite> {
         match operation {
             WriteOperation::Append(data) => Ok((Self::Append, data)),
             WriteOperation::Upsert(data) => Ok((Self::Upsert, data)),
             WriteOperation::Update(data) => Ok((Self::Update, data)),
-            WriteOperation::Delete(rows) => Err((rows, None)),
+            WriteOperation::Increment(data) => Ok((Self::Increment, data)),
+            WriteOperation::Delete(rows) => Err(RowlessWrite::Delete(rows, None)),
+            WriteOperation::DeleteWhere(condition) => Err(RowlessWrite::DeleteWhere(condition)),
+            WriteOperation::AddColumns(schema) => Err(RowlessWrite::AddColumns(schema)),
             WriteOperation::DeleteTypedKeys { keys, key_schema } => {
-                Err((RowSelector::Keys(keys), Some(key_schema)))
+                Err(RowlessWrite::Delete(RowSelector::Keys(keys), Some(key_schema)))
             }
         }
     }
@@ -65,6 +77,7 @@ impl WriteMode {
             Self::Append => "append",
             Self::Upsert => "upsert",
             Self::Update => "update",
+            Self::Increment => "increment",
         }
     }
 
@@ -73,6 +86,7 @@ impl WriteMode {
             Self::Append => WriteOperation::Append(data),
             Self::Upsert => WriteOperation::Upsert(data),
             Self::Update => WriteOperation::Update(data),
+            Self::Increment => WriteOperation::Increment(data),
         }
     }
 }

@@ -19,7 +19,7 @@ use tokio::{
 
 use super::{
     Writer,
-    arbiter::{KeyClaim, KeyHashes},
+    arbiter::{KeyAccess, KeyClaim, KeyHashes},
     commit::{KEY_WAIT_TIMEOUT, Write},
 };
 use crate::cluster::peers::method;
@@ -53,10 +53,12 @@ impl Writer {
         let claims = &self.remote_claims.0;
         match request {
             ClaimRequest::Lock(table_id, key_hashes) => {
-                let mut claim = self
-                    .get_table_state(table_id)
-                    .arbiter
-                    .claim_keys(claim_id, None, key_hashes, None);
+                let mut claim = self.get_table_state(table_id).arbiter.claim_keys(
+                    claim_id,
+                    None,
+                    (key_hashes, KeyAccess::Exclusive),
+                    None,
+                );
                 let lock = timeout(KEY_WAIT_TIMEOUT, claim.lock_keys(|| Result::Ok(()))).await;
                 lock.map_err(|_| error!(Overloaded, "the keys were held for {KEY_WAIT_TIMEOUT:?}"))
                     .flatten()?;

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
-    Caller, Transaction, WriteMode, WriteOptions, Writer,
+    Caller, RowlessWrite, Transaction, WriteMode, WriteOptions, Writer,
     commit::{KEY_WAIT_TIMEOUT, Write},
     input::{Input, Segment},
     staging::MAX_INLINE_BYTES,
@@ -54,7 +54,9 @@ pub async fn write_rows(
     let is_inline = match &request.operation {
         WriteOperation::Append(data)
         | WriteOperation::Upsert(data)
-        | WriteOperation::Update(data) => data.len() <= MAX_INLINE_BYTES,
+        | WriteOperation::Update(data)
+        | WriteOperation::Increment(data) => data.len() <= MAX_INLINE_BYTES,
+        WriteOperation::DeleteWhere(_) | WriteOperation::AddColumns(_) => false,
         WriteOperation::Delete(RowSelector::Keys(keys))
         | WriteOperation::DeleteTypedKeys { keys, .. } => keys.len() <= MAX_INLINE_ROW_COUNT,
         WriteOperation::Delete(RowSelector::RowIds(ids)) => ids.len() <= MAX_INLINE_ROW_COUNT,
@@ -81,10 +83,9 @@ pub async fn write_rows(
         let operation = WriteMode::split_operation(request.operation);
         let (has_rows, started_at) = (operation.is_ok(), Instant::now());
         let write = async {
-            transaction
-                .set_operation(operation.as_ref().map_or("delete", |(mode, _)| mode.get_name()));
             match operation {
                 Ok((mode, data)) => {
+                    transaction.set_operation(mode.get_name());
                     if is_inline {
                         let _upload_guard = writer.admission.record_upload(options.table_id);
                         writer
@@ -96,7 +97,11 @@ pub async fn write_rows(
                     let input = Input::from_buffer(data, &writer.runtime.memory);
                     write_input(&writer, &transaction, options, mode, input).await
                 }
-                Err((rows, key_schema)) => {
+                Err(RowlessWrite::DeleteWhere(_) | RowlessWrite::AddColumns(_)) => {
+                    Err(error!(Unsupported, "this release does not support the operation"))
+                }
+                Err(RowlessWrite::Delete(rows, key_schema)) => {
+                    transaction.set_operation("delete");
                     let seed = hash_options(options) ^ key_schema.as_deref().map_or(0, xxh3_64);
                     transaction.set_content(hash_selector(&rows, seed));
                     let write = Write::start(&writer, &transaction, options).await?;
@@ -184,7 +189,7 @@ fn hash_selector(rows: &RowSelector, seed: u64) -> u64 {
 }
 
 /// Sends a write to the primary of its table. Dropping it cancels a copy that is still there.
-struct Forwarder<'a> {
+pub(super) struct Forwarder<'a> {
     writer: &'a Arc<Writer>,
     transaction: &'a Transaction,
     /// The node that was sent the write and has not given its outcome.
@@ -192,11 +197,11 @@ struct Forwarder<'a> {
 }
 
 impl<'a> Forwarder<'a> {
-    fn new(writer: &'a Arc<Writer>, transaction: &'a Transaction) -> Self {
+    pub fn new(writer: &'a Arc<Writer>, transaction: &'a Transaction) -> Self {
         Self { writer, transaction, pending_node_id: None }
     }
 
-    async fn forward_segment(
+    pub async fn forward_segment(
         &mut self,
         options: WriteOptions,
         mode: WriteMode,

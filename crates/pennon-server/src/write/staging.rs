@@ -15,6 +15,7 @@ use pennon_transport::{decode_message, encode_message};
 
 use super::{
     Writer,
+    given_rows::select_key,
     input::{Input, RowReader, Segment, Spool},
     keys::{KeyListSize, check_distinct_keys},
     memory::{WorkingMemory, run_step},
@@ -93,12 +94,7 @@ impl<'a> FileStager<'a> {
             {
                 reader.skip_rows(rows.num_rows());
                 memory.require_rows(ROW_COPY_COUNT * measure_rows(&rows, &schema))?;
-                let name = schema.field(0).name();
-                let key_column = (rows.schema_ref().index_of(name))
-                    .and_then(|index| rows.project(&[index]))
-                    .map_err(|_| {
-                        error!(InvalidInput, "the primary key column {name:?} is missing")
-                    })?;
+                let key_column = select_key(&rows, schema.field(0).name())?;
                 let new_keys = encode_keys(conform_batch(&key_column, &schema)?.column(0))?;
                 let new_keys = self.schemas.lance.normalize_keys(&new_keys)?.unwrap_or(new_keys);
                 key_size.add(KeyListSize::measure(&new_keys))?;
@@ -229,6 +225,10 @@ pub struct FileBuilder<'a> {
 }
 
 impl FileBuilder<'_> {
+    pub fn get_stager(&self) -> &FileStager<'_> {
+        &self.stager
+    }
+
     pub fn get_key_size(&self) -> KeyListSize {
         self.staged.key_size
     }

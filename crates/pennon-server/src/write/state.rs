@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use futures::Stream;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use pennon_core::{CommitRequest, CommitResult, Result, TableId};
+use pennon_core::{CommitRequest, CommitResult, Result, TableId, Version};
 use pennon_store::{SharedUploader, Store};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 
@@ -19,6 +19,7 @@ use super::{
     Transaction,
     admission::WriteAdmission,
     arbiter::KeyArbiter,
+    edit_queue::{EditQueue, SubmissionThread},
     input::{Input, SegmentLimits, SpoolDirectory},
     memory::WorkingMemory,
     remote_claims::RemoteClaims,
@@ -43,6 +44,7 @@ const FEED_TIMEOUT: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct TableWriteState {
     pub arbiter: Arc<KeyArbiter>,
+    pub edits: Arc<EditQueue>,
     /// A commit holds it shared, and a [`CommitPause`] exclusively. It is first in, first out.
     pub commit_gate: Arc<RwLock<()>>,
     compaction_delayed_until: Mutex<Option<Instant>>,
@@ -68,6 +70,7 @@ pub struct Writer {
     pub(super) admission: WriteAdmission,
     pub(super) waiting_messages: WaitingMessages,
     pub(super) threads: PolledThreads,
+    pub(super) submission_thread: SubmissionThread,
     pub(super) shared_uploader: SharedUploader,
     pub(super) spools: Arc<SpoolDirectory>,
     /// A large write is split into files of at most this many bytes of rows.
@@ -104,6 +107,7 @@ impl Writer {
             fence_new_table,
             admission: WriteAdmission::default(),
             waiting_messages: WaitingMessages::new(runtime.memory.get_total_bytes()),
+            submission_thread: SubmissionThread::start(threads.get_first_handle()),
             threads,
             shared_uploader,
             spools: SpoolDirectory::new(
@@ -209,10 +213,14 @@ impl Writer {
             Some(transaction) => transaction.submit(request).in_stage(Stage::Catalog).await?,
             None => self.cluster.catalog.commit(request).await?,
         };
-        // The commit has landed whether or not the feed delivers it in time.
-        let _ = tokio::time::timeout(FEED_TIMEOUT, table.wait_for_version(result.version))
-            .in_stage(Stage::Feed)
-            .await;
+        wait_for_feed(table, result.version).await;
         Ok(result)
     }
+}
+
+/// `version` has landed whether or not the feed delivers it in time.
+pub(super) async fn wait_for_feed(table: &Table, version: Version) {
+    let _ = tokio::time::timeout(FEED_TIMEOUT, table.wait_for_version(version))
+        .in_stage(Stage::Feed)
+        .await;
 }

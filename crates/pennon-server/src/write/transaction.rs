@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{
@@ -148,15 +148,31 @@ impl Transaction {
         self.check_caller().map(|()| self.has_started_attempt.store(true, Relaxed))
     }
 
+    /// For a write that waits for older ones after all. Its caller's timeout then stops it.
+    pub(super) fn suspend_attempt(&self) {
+        self.has_started_attempt.store(false, Relaxed);
+    }
+
     /// Sends the commit to the catalog, which ends the attempt.
     pub(super) async fn submit(&self, request: CommitRequest) -> Result<CommitResult> {
+        self.submit_with(request, std::convert::identity).await
+    }
+
+    /// As [`Self::submit`]. `run_commit` decides when and where the request to the catalog runs.
+    pub(super) async fn submit_with<F: Future<Output = Result<CommitResult>>>(
+        &self,
+        request: CommitRequest,
+        run_commit: impl FnOnce(BoxFuture<'static, Result<CommitResult>>) -> F,
+    ) -> Result<CommitResult> {
         self.caller.refresh_grants(&self.catalog).await?;
         self.check_caller()?;
         self.is_submitted.store(true, Relaxed);
         let table_name = self.caller.get_table_name().cloned();
         let (digest, key_hash) = (self.get_digest(), self.caller.get_key_hash());
-        let commit = self.catalog.commit_with_api_key(request, digest, table_name, key_hash);
-        let result = self.track_request(commit).await;
+        let catalog = self.catalog.clone();
+        let commit =
+            async move { catalog.commit_with_api_key(request, digest, table_name, key_hash).await };
+        let result = self.track_request(run_commit(Box::pin(commit))).await;
         self.is_submitted.store(result.is_ok(), Relaxed);
         result
     }

@@ -146,6 +146,7 @@ fn build_router(services: Arc<Services>) -> Router<Service> {
         .route("/create", accept_parameters(post(rows::create_table), &[IDEMPOTENCY, CREATION]))
         .route("/insert", accept_parameters(post(rows::insert_rows), &[ROW_WRITE, &["mode"]]))
         .route("/merge_insert", accept_parameters(post(rows::merge_rows), &[ROW_WRITE, MERGE]))
+        .route("/increment", accept_parameters(post(rows::increment_rows), &[ROW_WRITE]))
         .route("/delete_rows", accept_parameters(post(rows::delete_rows), &[ROW_WRITE]))
         .route(
             "/commit_transaction",

@@ -217,6 +217,17 @@ pub(super) async fn merge_rows(
     }))
 }
 
+pub(super) async fn increment_rows(call: Call, body: Body) -> ApiResult<Json<Value>> {
+    let table_id =
+        resolve_write_target(&call, call.parse_transaction_id()?, has_base_version(&call)).await?;
+    let (attempt, result) = write_body(&call, table_id, WriteMode::Increment, body).await?;
+    Ok(Json(json!({
+        "version": result.version,
+        "transaction_id": attempt.transaction_id,
+        "num_updated_rows": result.row_ids.get_row_count(),
+    })))
+}
+
 fn parse_merge_mode(call: &Call, primary_key: Option<&str>) -> Result<WriteMode> {
     let columns: Vec<_> = call.iter_parameter_values("on").collect();
     ensure!(
