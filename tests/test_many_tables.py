@@ -1,5 +1,6 @@
 """Cache nodes that keep their small tables open only while they are used."""
 
+import os
 import shutil
 import signal
 from collections.abc import Iterator
@@ -86,6 +87,25 @@ def test_closed_tables_answer_pinned_fetches_without_the_catalog(cluster: Cluste
         assert old.get(KEYS)["value"].to_pylist() == [index] * 20
     assert read_metric(nodes[1], "pennon_unpacked_table_fetches_total") > 0
     assert read_metric(nodes[1], "pennon_row_extent_store_loads_total") == 0
+
+
+def test_node_finds_the_commits_that_it_missed_without_a_session(cluster: Cluster) -> None:
+    database, nodes = pennon.connect(cluster.url, cluster.api_key), cluster.get_nodes("cache")
+    tables = [database.open_table(f"t{index}") for index in range(TABLE_COUNT)]
+    catalog = cluster.get_leader()
+    os.kill(nodes[1]["pid"], signal.SIGSTOP)
+    try:
+        stop_node(catalog)
+        with start_node(catalog):
+            for index, table in enumerate(tables):
+                table.upsert(build_rows(KEYS[:5], -index))
+            os.kill(nodes[1]["pid"], signal.SIGCONT)
+            wait_until(
+                lambda: read_metric(nodes[1], "pennon_missed_table_changes_total") >= TABLE_COUNT,
+                "the node has listed the changed tables",
+            )
+    finally:
+        os.kill(nodes[1]["pid"], signal.SIGCONT)
 
 
 def test_commit_to_a_closed_table_is_exported(cluster: Cluster) -> None:

@@ -174,6 +174,11 @@ impl CatalogClient {
         self.shared.sessions.recovery_epoch.load(std::sync::atomic::Ordering::Relaxed)
     }
 
+    /// `None` between two sessions. The sink gets no change of an unsubscribed table from that time.
+    pub fn get_session_id(&self) -> Option<pennon_proto::catalog::SessionId> {
+        self.shared.sessions.get_session().map(|session| session.id)
+    }
+
     /// Reads the metadata with no contended write.
     pub fn read_metadata<T>(&self, read: impl FnOnce(&ClusterMetadata) -> T) -> T {
         read(&self.shared.sessions.replica.metadata.load())
@@ -457,6 +462,15 @@ impl CatalogClient {
         table_ids: Vec<TableId>,
     ) -> Result<Vec<TableHistory>> {
         send_query!(self, SmallTableHeads { table_ids })
+    }
+
+    /// See [`Query::ChangedTables`].
+    pub async fn list_changed_tables(
+        &self,
+        node_id: pennon_core::NodeId,
+        since_ms: u64,
+    ) -> Result<Vec<TableId>> {
+        send_query!(self, ChangedTables { node_id, since_ms })
     }
 
     /// Any retained version, from the archive if necessary.

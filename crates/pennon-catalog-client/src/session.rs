@@ -49,7 +49,7 @@ const VERIFICATION_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MIN_SESSION_WAIT: Duration = Duration::from_millis(200);
 
 pub(crate) struct Session {
-    id: SessionId,
+    pub id: SessionId,
     pub connection: Connection,
     pub leader_address: String,
     channel_factory: ChannelFactory,

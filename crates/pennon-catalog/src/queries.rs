@@ -81,6 +81,20 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             };
             context.run_blocking(list_heads).await?
         }
+        Query::ChangedTables { node_id, since_ms } => {
+            let state = context.replica.clone_state();
+            let list_tables = move || {
+                let is_placed = |table_id: &TableId| {
+                    let placement = state.metadata.placements.get(table_id);
+                    placement.is_some_and(|it| it.iter_holders(0).any(|id| id == node_id))
+                };
+                let heads = state.tables.values().map(|table| table.history.get_head());
+                let table_ids =
+                    heads.filter(|it| it.timestamp_ms >= since_ms).map(|it| it.table_id);
+                QueryResult::ChangedTables(table_ids.filter(is_placed).collect())
+            };
+            context.run_blocking(list_tables).await?
+        }
         Query::TableStatus { table_id } => {
             QueryResult::TableStatus(TableView::new(context, table_id)?.table.get_status())
         }

@@ -240,6 +240,11 @@ pub enum Query {
         transfer_id: u64,
         index: usize,
     },
+    /// The tables whose shard 0 is placed on the node, and whose head is from `since_ms` or later.
+    ChangedTables {
+        node_id: NodeId,
+        since_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -264,6 +269,7 @@ pub enum QueryResult {
     MayHaveLanded(bool),
     SmallTableHeads(Vec<pennon_core::TableHistory>),
     HistoryPart(HistoryPart),
+    ChangedTables(Vec<TableId>),
 }
 
 /// The answer to a read of a delta of at most `max_bytes`, by [`Delta::get_size_bytes`].

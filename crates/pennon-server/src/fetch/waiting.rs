@@ -11,7 +11,7 @@ use pennon_core::{ErrorKind, Result, TableState, Version, ensure, error};
 use pennon_proto::service::{FetchRequest, RowSelector};
 use pennon_transport::Body;
 use scopeguard::ScopeGuard;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{
     FetchOrigin, Fetcher, check_request,
@@ -133,9 +133,14 @@ async fn route_and_read(
 
     // Before the key lookup, which can read more pages than the rows take.
     fetcher.check_disk_load(origin)?;
-    let table = fetcher.tables.open_table_for_fetch(table_id, request.version);
+    let (needs_keys, arrived_at) = (matches!(request.rows, RowSelector::Keys(_)), Instant::now());
+    let table = fetcher.tables.open_table_for_fetch(table_id, request.version, needs_keys);
     let (table, has_passed_barrier) = match table.in_stage(Stage::Index).await? {
-        FetchTable::Open(table, is_current) => (table, has_passed_barrier || is_current),
+        FetchTable::Open(table, false) => (table, has_passed_barrier),
+        FetchTable::Open(table, true) => {
+            fetcher.backlog.wait_for_turn(arrived_at).in_stage(Stage::Barrier).await;
+            (table, true)
+        }
         FetchTable::Detached(table) => {
             let read = read_state_rows(fetcher, &table, request, origin, table.get_head(), permit);
             return Box::pin(read).await;

@@ -68,6 +68,10 @@ impl ClosedTables {
         self.warm_ids.lock().contains(&table_id)
     }
 
+    pub fn has_warm_tables(&self) -> bool {
+        !self.warm_ids.lock().is_empty()
+    }
+
     pub(super) fn set_warm(&self, table_id: TableId) {
         self.warm_ids.lock().insert(table_id);
     }
@@ -82,7 +86,7 @@ impl ClosedTables {
         self.warm_ids.lock().clear();
     }
 
-    pub(super) fn record_change(&self, table_id: TableId, delta: Option<&Delta>) {
+    pub fn record_change(&self, table_id: TableId, delta: Option<&Delta>) {
         self.changed_ids.lock().insert(table_id);
         let PackedHistories { entries, size_bytes, .. } = &mut *self.histories.lock();
         if let (Some(delta), Some(Entry { history, .. })) = (delta, entries.get_mut(&table_id))

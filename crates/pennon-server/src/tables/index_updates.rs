@@ -9,7 +9,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use pennon_core::{
     Delta, FragmentState, Operation, Result, TableHistory, TableState, Version, ensure,
 };
-use pennon_index::{MAX_INLINE_KEY_COUNT, PageKeys, RowIndex};
+use pennon_index::{FragmentPages, MAX_INLINE_KEY_COUNT, PageKeys, RowIndex};
 use pennon_lance::find_key_column;
 
 use super::{SharedRowIndex, Table, TableRegistry, table::HistoryState};
@@ -62,11 +62,35 @@ impl Table {
         Ok(())
     }
 
-    /// For a table that has got its history from [`Table::new`] alone.
-    pub(super) fn ensure_index(self: &Arc<Self>, registry: &Arc<TableRegistry>) {
-        if self.head_index.load().is_none() {
-            self.start_index_update(registry, &mut self.state.lock());
+    /// For a table that has got its history from [`Table::new`] alone. With `needs_keys`, the task that
+    /// builds its index also loads its keys from the cache.
+    pub(super) fn ensure_index(self: &Arc<Self>, registry: &Arc<TableRegistry>, needs_keys: bool) {
+        if self.head_index.load().is_some()
+            || std::mem::replace(&mut self.state.lock().is_index_updating, true)
+        {
+            return;
         }
+        let (table, task_registry) = (self.clone(), registry.clone());
+        let task = async move {
+            table.clone().update_index(task_registry.clone()).await;
+            // A read of the store must wait for the admission of its fetch.
+            let is_cached = |pages: &FragmentPages| {
+                pages.iter_extent_keys().all(|key| task_registry.pages.cache.contains(key))
+            };
+            if needs_keys
+                && table.get_head_definition().primary_key.is_some()
+                && table.list_pages(&table.get_head()).iter().all(is_cached)
+            {
+                // The lookup repeats a load that fails, and reports its error.
+                task_registry.prepare_keys(&table).await.ok();
+            }
+        };
+        registry.spawn_table_task(
+            "row index",
+            self,
+            registry.runtime.background.get_handle(),
+            task,
+        );
     }
 
     fn start_index_update(

@@ -17,29 +17,31 @@ pub(crate) enum FetchTable {
 }
 
 impl TableRegistry {
-    /// As [`Self::open_table`].
+    /// As [`Self::open_table`]. `needs_keys` says that the caller will look up keys.
     pub(crate) async fn open_table_for_fetch(
         self: &Arc<Self>,
         table_id: TableId,
         selector: VersionSelector,
+        needs_keys: bool,
     ) -> Result<FetchTable> {
         if let Some(table) = self.get_table(table_id) {
             table.was_opened.store(true, Relaxed);
             return Ok(FetchTable::Open(table, false));
         }
-        Box::pin(self.open_closed_table(table_id, selector)).await
+        Box::pin(self.open_closed_table(table_id, selector, needs_keys)).await
     }
 
     async fn open_closed_table(
         self: &Arc<Self>,
         table_id: TableId,
         selector: VersionSelector,
+        needs_keys: bool,
     ) -> Result<FetchTable> {
         let catalog = &self.cluster.catalog;
         let is_listed = catalog.read_metadata(|metadata| metadata.tables.contains_key(&table_id));
         let unpacked = is_listed.then(|| self.unpack_table(table_id)).flatten();
-        // The index is built while the subscription is in flight.
-        unpacked.iter().for_each(|unpacked| unpacked.table.ensure_index(self));
+        // The index and the keys are loaded while the subscription is in flight, or has no leader.
+        unpacked.iter().for_each(|unpacked| unpacked.table.ensure_index(self, needs_keys));
         let version = match selector {
             VersionSelector::Pinned(version) => version,
             VersionSelector::Latest if is_listed => {
@@ -81,7 +83,7 @@ impl TableRegistry {
         table_id: TableId,
         selector: VersionSelector,
     ) -> Result<(Arc<Table>, TableState)> {
-        match self.open_table_for_fetch(table_id, selector).await? {
+        match self.open_table_for_fetch(table_id, selector, false).await? {
             FetchTable::Detached(table) => Ok((table.clone(), table.get_head())),
             FetchTable::Open(table, has_passed_barrier) => {
                 let version = match has_passed_barrier {

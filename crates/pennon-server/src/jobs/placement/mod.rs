@@ -9,6 +9,7 @@ mod extents;
 mod follower;
 mod heat;
 mod membership;
+mod missed_changes;
 mod placed_table;
 mod repair;
 mod small_checks;
@@ -76,5 +77,9 @@ fn is_placed(placement: &TablePlacement, node_id: NodeId) -> bool {
 }
 
 pub async fn run(placer: Arc<Placer>) {
-    tokio::join!(follower::run_follower(placer.clone()), repair::run_repairs(&placer));
+    tokio::join!(
+        follower::run_follower(placer.clone()),
+        repair::run_repairs(&placer),
+        missed_changes::find_missed_changes(&placer)
+    );
 }

@@ -2,7 +2,8 @@
 //! the node keeps its pages cached, and in RAM only their keys and its packed history.
 //!
 //! A *check* reads the heads of a batch of tables from the catalog, and copies the pages that this
-//! node lacks. It follows a change of the placement, a commit to a closed table, and a slow sweep.
+//! node lacks. It follows a change of the placement, a commit to a closed table or between two
+//! sessions, and a slow sweep.
 //! Nothing here is needed for a correct answer: a table that opens subscribes as any other does.
 
 use std::{
