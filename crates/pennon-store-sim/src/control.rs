@@ -7,6 +7,7 @@ use crate::Behavior;
 
 /// No S3 bucket name starts with an underscore.
 pub(crate) const BEHAVIOR_PATH: &str = "/_control/behavior";
+pub(crate) const CREDENTIALS_PATH: &str = "/_control/credentials";
 pub(crate) const COUNTERS_PATH: &str = "/_control/counters";
 
 /// Counts since the simulator started, refused and failed requests included.

@@ -3,11 +3,13 @@
 
 mod config;
 mod control;
+mod credentials;
 mod direct_writer;
 mod format_1;
 mod index_log;
 mod members;
 mod objects;
+mod rate_limits;
 mod s3;
 mod segments;
 mod server;

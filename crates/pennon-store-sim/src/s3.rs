@@ -18,6 +18,7 @@ use crate::objects::{
     self, CHUNK_BYTES, ListQuery, Listing, ObjectMetadata, Objects, sum_extent_bytes,
 };
 use crate::segments::Extent;
+use crate::simulation::DeletionLimits;
 use crate::{Behavior, StoreSimConfig};
 
 /// A read of this size costs less than handing it to another thread.
@@ -357,16 +358,21 @@ impl S3 for Bucket {
                 "one request deletes at most {MAX_KEY_COUNT} objects"
             ));
         }
-        let (failed_objects, deleted_objects): (Vec<_>, Vec<_>) =
-            delete.objects.into_iter().partition(|_| rand::random_bool(error_rate));
-        let describe_failure = |identifier: ObjectIdentifier| Error {
-            key: Some(identifier.key),
-            code: Some("InternalError".into()),
-            message: Some("injected by the simulator".into()),
-            ..Default::default()
-        };
-        let errors = Some(failed_objects.into_iter().map(describe_failure).collect());
-        let keys = Vec::from_iter(deleted_objects.into_iter().map(|identifier| identifier.key));
+        let limits = request.extensions.get::<DeletionLimits>();
+        let (mut keys, mut errors) = (Vec::new(), Vec::new());
+        for ObjectIdentifier { key, .. } in delete.objects {
+            let code = if limits.is_some_and(|limits| !limits.admit_deletion(&key)) {
+                "SlowDown"
+            } else if rand::random_bool(error_rate) {
+                "InternalError"
+            } else {
+                keys.push(key);
+                continue;
+            };
+            let (code, message) = (Some(code.into()), Some("injected by the simulator".into()));
+            errors.push(Error { key: Some(key), code, message, ..Default::default() });
+        }
+        let errors = Some(errors);
         self.members.call_other_members::<()>(&MemberRequest::DeleteObjects(keys.clone())).await?;
         self.delete_own_objects(keys.clone()).await?;
         let describe_deletion = |key| DeletedObject { key: Some(key), ..Default::default() };

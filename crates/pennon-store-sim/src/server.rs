@@ -9,14 +9,14 @@ use http::{Method, StatusCode};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use pennon_core::{Result, ensure, error};
-use s3s::auth::{SecretKey, SimpleAuth};
 use s3s::service::S3ServiceBuilder;
 use s3s::{HttpError, HttpRequest, HttpResponse};
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::{JoinHandle, JoinSet};
 
-use crate::control::{BEHAVIOR_PATH, COUNTERS_PATH};
+use crate::control::{BEHAVIOR_PATH, COUNTERS_PATH, CREDENTIALS_PATH};
+use crate::credentials::Credentials;
 use crate::members::{MEMBER_PATH, decode_json};
 use crate::objects::Objects;
 use crate::s3::Bucket;
@@ -74,8 +74,7 @@ impl StoreSim {
             ));
         }
         let mut builder = S3ServiceBuilder::new(bucket.clone());
-        let secret_key = SecretKey::from(config.secret_access_key.as_str());
-        builder.set_auth(SimpleAuth::from_single(&config.access_key_id, secret_key));
+        builder.set_auth(Credentials::new(&config));
         let simulation = Simulation::new(builder.build(), config.behavior);
         let server = Arc::new(Server { config, objects, bucket, simulation });
         Ok(Self {
@@ -165,8 +164,8 @@ impl Server {
     }
 
     async fn route_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let is_control =
-            [BEHAVIOR_PATH, COUNTERS_PATH, MEMBER_PATH].contains(&request.uri().path());
+        let is_control = [BEHAVIOR_PATH, COUNTERS_PATH, CREDENTIALS_PATH, MEMBER_PATH]
+            .contains(&request.uri().path());
         if let Some(owner) =
             self.bucket.members.find_request_owner(request.uri()).filter(|_| !is_control)
         {
@@ -209,6 +208,17 @@ impl Server {
                     error.to_string(),
                 )
             });
+        }
+        if request.uri().path() == CREDENTIALS_PATH {
+            let behavior = self.simulation.get_behavior();
+            if rand::random_bool(behavior.credential_error_rate) {
+                return Err((
+                    StatusCode::INTERNAL_SERVER_ERROR,
+                    "injected by the simulator".into(),
+                ));
+            }
+            let lifetime = Duration::from_secs(behavior.credential_lifetime_s.into());
+            return Ok(Credentials::new(&self.config).issue_temporary(lifetime).into());
         }
         let result: Result<String, s3s::StdError> = async {
             if request.uri().path() == COUNTERS_PATH {

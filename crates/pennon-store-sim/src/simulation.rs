@@ -1,5 +1,6 @@
 //! The latency, rate limits and errors around each S3 request, and the counters.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use http::header::CONTENT_LENGTH;
@@ -11,6 +12,7 @@ use s3s::service::S3Service;
 use s3s::{HttpError, HttpRequest, HttpResponse, S3ErrorCode};
 use tokio::time::{Instant, sleep_until};
 
+use crate::rate_limits::RateLimits;
 use crate::{Behavior, Counters};
 
 /// Requests take effect together at multiples of this, so that they find the code in the CPU's cache
@@ -25,27 +27,31 @@ enum Outcome {
 
 struct State {
     behavior: Behavior,
-    /// The token buckets of reads and of writes.
-    tokens: [f64; 2],
-    refilled_at: Instant,
+    limits: RateLimits,
     counters: Counters,
+}
+
+/// Lets a bulk delete count each of its keys against the limit of its prefix.
+#[derive(Clone)]
+pub(crate) struct DeletionLimits(Arc<Mutex<State>>);
+
+impl DeletionLimits {
+    pub fn admit_deletion(&self, key: &str) -> bool {
+        let State { behavior, limits, .. } = &mut *self.0.lock();
+        limits.admit_key(behavior, false, key)
+    }
 }
 
 pub(crate) struct Simulation {
     service: S3Service,
     started_at: Instant,
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
 }
 
 impl Simulation {
     pub fn new(service: S3Service, behavior: Behavior) -> Self {
-        let state = State {
-            behavior,
-            tokens: behavior.rate_limit,
-            refilled_at: Instant::now(),
-            counters: Counters::default(),
-        };
-        Self { service, started_at: Instant::now(), state: Mutex::new(state) }
+        let state = State { behavior, limits: RateLimits::new(), counters: Counters::default() };
+        Self { service, started_at: Instant::now(), state: Arc::new(Mutex::new(state)) }
     }
 
     pub fn get_behavior(&self) -> Behavior {
@@ -66,8 +72,10 @@ impl Simulation {
     pub async fn serve_request(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (arrived_at, method) = (Instant::now(), request.method().clone());
         let request_bytes = get_content_length(request.headers());
+        let key = request.uri().path().splitn(3, '/').nth(2).filter(|key| !key.is_empty());
         let (outcome, behavior) =
-            self.admit_request(matches!(method, Method::GET | Method::HEAD), request_bytes);
+            self.admit_request(matches!(method, Method::GET | Method::HEAD), key, request_bytes);
+        request.extensions_mut().insert(DeletionLimits(self.state.clone()));
         request.extensions_mut().insert(behavior);
         let latency = Duration::from_secs_f64(
             rand::random_range(behavior.latency_ms[0]..=behavior.latency_ms[1]) / 1e3,
@@ -104,25 +112,24 @@ impl Simulation {
         Ok(response)
     }
 
-    fn admit_request(&self, is_read: bool, request_bytes: u64) -> (Outcome, Behavior) {
-        let State { behavior, tokens, refilled_at, counters } = &mut *self.state.lock();
-        let now = Instant::now();
-        let elapsed_s = (now - std::mem::replace(refilled_at, now)).as_secs_f64();
-        for (tokens, rate) in tokens.iter_mut().zip(behavior.rate_limit) {
-            *tokens = (*tokens + rate * elapsed_s).min(rate);
-        }
-        let (tokens, request_count, throttled_count) = if is_read {
-            (&mut tokens[0], &mut counters.read_count, &mut counters.throttled_read_count)
+    fn admit_request(
+        &self,
+        is_read: bool,
+        key: Option<&str>,
+        request_bytes: u64,
+    ) -> (Outcome, Behavior) {
+        let State { behavior, limits, counters } = &mut *self.state.lock();
+        let (request_count, throttled_count) = if is_read {
+            (&mut counters.read_count, &mut counters.throttled_read_count)
         } else {
             counters.written_bytes = counters.written_bytes.saturating_add(request_bytes);
-            (&mut tokens[1], &mut counters.write_count, &mut counters.throttled_write_count)
+            (&mut counters.write_count, &mut counters.throttled_write_count)
         };
         *request_count += 1;
-        if *tokens < 1.0 {
+        if !limits.admit_request(behavior, is_read, key) {
             *throttled_count += 1;
             return (Outcome::Throttled, *behavior);
         }
-        *tokens -= 1.0;
         if !rand::random_bool(behavior.error_rate) {
             return (Outcome::Served, *behavior);
         }
@@ -143,7 +150,9 @@ fn get_content_length(headers: &HeaderMap) -> u64 {
 }
 
 fn build_error_response(code: S3ErrorCode) -> Result<HttpResponse, HttpError> {
-    convert_error(s3s::S3Error::with_message(code, "injected by the simulator"))
+    let mut error = s3s::S3Error::with_message(code, "injected by the simulator");
+    error.set_request_id(format!("{:016X}", rand::random::<u64>()));
+    convert_error(error)
 }
 
 pub(crate) fn convert_error(error: s3s::S3Error) -> Result<HttpResponse, HttpError> {

@@ -4,12 +4,13 @@
 //! drops the last slash of a key, and fails as a whole on a key that it cannot parse.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use http::header::{DATE, IF_MATCH};
 use http::{HeaderValue, Method, Response};
-use object_store::aws::{AmazonS3, AwsAuthorizer};
+use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
 use object_store::client::{
     HttpClient, HttpConnector, HttpRequest, HttpRequestBody, ReqwestConnector,
 };
@@ -93,20 +94,32 @@ struct ListedUpload {
 
 pub(crate) struct BucketClient {
     client: HttpClient,
-    object_client: AmazonS3,
+    credentials: AwsCredentialProvider,
+    /// It adds `key_prefix` itself.
+    signer: Arc<dyn Signer>,
     bucket_url: String,
+    key_prefix: String,
     region: String,
+    /// Set once the store has listed the multipart uploads under a prefix that is no whole key.
+    pub has_upload_prefixes: AtomicBool,
 }
 
 impl BucketClient {
-    pub fn new(config: &StoreConfig, object_client: &AmazonS3) -> Result<Arc<Self>> {
+    pub fn new(
+        config: &StoreConfig,
+        credentials: AwsCredentialProvider,
+        signer: Arc<dyn Signer>,
+    ) -> Result<Arc<Self>> {
         let client = ReqwestConnector::default()
             .connect(&config.build_client_options())
             .map_err(|cause| error!(InvalidInput, "invalid store configuration: {cause}"))?;
         Ok(Arc::new(Self {
             client,
-            object_client: object_client.clone(),
-            bucket_url: format!("{}/{}", config.endpoint.trim_end_matches('/'), config.bucket),
+            credentials,
+            signer,
+            bucket_url: config.format_bucket_url(),
+            key_prefix: config.format_key_prefix(),
+            has_upload_prefixes: false.into(),
             region: config.region.clone(),
         }))
     }
@@ -115,7 +128,7 @@ impl BucketClient {
         let ObjectListing { contents, encoding_type, next_continuation_token, .. } =
             self.request_listing("list-type=2", query).await?;
         let describe_object = |object: ListedObject| ObjectInfo {
-            key: decode_key(object.key, &encoding_type),
+            key: self.remove_key_prefix(decode_key(object.key, &encoding_type)),
             size_bytes: object.size,
             modified_at_ms: object.last_modified.timestamp_millis().max(0) as u64,
         };
@@ -130,7 +143,9 @@ impl BucketClient {
         query.push(("delimiter", "/".to_owned()));
         let ObjectListing { common_prefixes, encoding_type, next_continuation_token, .. } =
             self.request_listing("list-type=2", query).await?;
-        let prefixes = common_prefixes.into_iter().map(|it| decode_key(it.prefix, &encoding_type));
+        let prefixes = common_prefixes
+            .into_iter()
+            .map(|it| self.remove_key_prefix(decode_key(it.prefix, &encoding_type)));
         Ok(Page::from_token(prefixes, next_continuation_token))
     }
 
@@ -140,7 +155,7 @@ impl BucketClient {
     ) -> object_store::Result<Page<MultipartUploadInfo>> {
         let listing: UploadListing = self.request_listing("uploads=", query).await?;
         let describe_upload = |upload: ListedUpload| MultipartUploadInfo {
-            key: decode_key(upload.key, &listing.encoding_type),
+            key: self.remove_key_prefix(decode_key(upload.key, &listing.encoding_type)),
             upload_id: upload.upload_id,
             started_at_ms: upload.initiated.timestamp_millis().max(0) as u64,
         };
@@ -154,6 +169,11 @@ impl BucketClient {
         })
     }
 
+    /// A key outside the prefix becomes empty, which every listing omits.
+    fn remove_key_prefix(&self, key: String) -> String {
+        key.strip_prefix(&self.key_prefix).unwrap_or_default().to_owned()
+    }
+
     async fn request_listing<T: DeserializeOwned>(
         &self,
         operation: &str,
@@ -161,7 +181,10 @@ impl BucketClient {
     ) -> object_store::Result<T> {
         // XML cannot hold every character of a key.
         let mut url = format!("{}?{operation}&encoding-type=url", self.bucket_url);
-        for (name, value) in query {
+        for (name, mut value) in query {
+            if matches!(name, "prefix" | "start-after") {
+                value.insert_str(0, &self.key_prefix);
+            }
             url += &format!("&{name}={}", utf8_percent_encode(&value, NON_ALPHANUMERIC));
         }
         let body = self.send_get(url).await?.into_body();
@@ -179,20 +202,23 @@ impl BucketClient {
         let (path, lifetime) = (Path::parse(key)?, Duration::from_secs(lifetime_s as u64));
         let e_tag = HeaderValue::from_str(e_tag).map_err(wrap_cause)?;
         let options = SignedUrlOptions::new().with_signed_header(IF_MATCH, e_tag.clone());
-        let url = self.object_client.signed_url_opts(Method::DELETE, &path, lifetime, &options);
+        let url = self.signer.signed_url_opts(Method::DELETE, &path, lifetime, &options);
         let builder = http::Request::delete(url.await?.as_str()).header(IF_MATCH, e_tag);
         let request = builder.body(HttpRequestBody::empty()).map_err(wrap_cause)?;
         self.send_request(request).await.map(drop)
     }
 
     async fn read_store_time(&self) -> object_store::Result<DateTime<Utc>> {
-        let response = self.send_get(format!("{}?list-type=2&max-keys=1", self.bucket_url)).await?;
+        // A policy may allow listings only under the cluster's prefix.
+        let prefix = utf8_percent_encode(&self.key_prefix, NON_ALPHANUMERIC);
+        let url = format!("{}?list-type=2&max-keys=1&prefix={prefix}", self.bucket_url);
+        let response = self.send_get(url).await?;
         let date = response.headers().get(DATE).and_then(|date| date.to_str().ok());
         Ok(DateTime::parse_from_rfc2822(date.unwrap_or_default()).map_err(wrap_cause)?.to_utc())
     }
 
     async fn send_get(&self, url: String) -> object_store::Result<Response<String>> {
-        let credential = self.object_client.credentials().get_credential().await?;
+        let credential = self.credentials.get_credential().await?;
         let mut request =
             http::Request::get(url).body(HttpRequestBody::empty()).map_err(wrap_cause)?;
         AwsAuthorizer::new(&credential, "s3", &self.region)

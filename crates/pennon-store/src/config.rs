@@ -1,22 +1,31 @@
 //! The configuration of the object store client.
 
 use std::fmt;
+use std::sync::Arc;
 
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::aws::{
+    AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider, Checksum,
+};
+use object_store::path::Path;
 use object_store::{ClientOptions, HeaderMap, RetryConfig};
 use pennon_core::{Result, ensure, error};
 use serde::{Deserialize, Serialize};
 
-use crate::range_client::{POOL_IDLE_TIMEOUT, RangeConnector};
+use crate::credentials::RefreshingCredentials;
+use crate::range_client::{CONNECT_TIMEOUT, POOL_IDLE_TIMEOUT, RangeConnector};
 
 /// An S3 bucket. Nothing is read from `AWS_*` variables or from a metadata service unless
 /// `use_environment_credentials` is set.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StoreConfig {
-    /// The base URL, such as `https://s3.us-east-1.amazonaws.com`. Requests use the path style.
+    /// The base URL, such as `https://s3.us-east-1.amazonaws.com`.
     pub endpoint: String,
     pub bucket: String,
+    /// Puts the bucket before the endpoint's host name, and not into the path.
+    pub use_virtual_hosted_style: bool,
+    /// The directory of the bucket that holds all of the cluster's objects. Empty for its root.
+    pub key_prefix: String,
     pub region: String,
     pub access_key_id: String,
     pub secret_access_key: String,
@@ -43,6 +52,8 @@ impl Default for StoreConfig {
         Self {
             endpoint: String::new(),
             bucket: "pennon".into(),
+            use_virtual_hosted_style: false,
+            key_prefix: String::new(),
             region: "us-east-1".into(),
             access_key_id: String::new(),
             secret_access_key: String::new(),
@@ -58,8 +69,34 @@ impl Default for StoreConfig {
 }
 
 impl StoreConfig {
-    /// Builds a client that sends each request once and sets no timeout: [`crate::Store`] does both.
-    pub(crate) fn build_client(&self, default_headers: HeaderMap) -> Result<AmazonS3> {
+    /// The `s3://` URI that precedes every key, with its last slash.
+    pub fn format_root_uri(&self) -> String {
+        format!("s3://{}/{}", self.bucket, self.format_key_prefix())
+    }
+
+    /// Empty, or with one slash at its end.
+    pub(crate) fn format_key_prefix(&self) -> String {
+        match self.key_prefix.trim_matches('/') {
+            "" => String::new(),
+            prefix => format!("{prefix}/"),
+        }
+    }
+
+    pub(crate) fn parse_key_prefix(&self) -> Result<Path> {
+        Path::parse(self.format_key_prefix())
+            .map_err(|cause| error!(InvalidInput, "store.key_prefix is invalid: {cause}"))
+    }
+
+    pub(crate) fn format_bucket_url(&self) -> String {
+        let endpoint = self.endpoint.trim_end_matches('/');
+        match self.use_virtual_hosted_style {
+            true => endpoint.replacen("://", &format!("://{}.", self.bucket), 1),
+            false => format!("{endpoint}/{}", self.bucket),
+        }
+    }
+
+    /// Checks the settings, and builds the source of credentials that all clients share.
+    pub(crate) fn build_credentials(&self) -> Result<AwsCredentialProvider> {
         let endpoint = &self.endpoint;
         // Messages name the endpoint, so it must hold no secret.
         ensure!(
@@ -69,6 +106,12 @@ impl StoreConfig {
             "store.endpoint must be an http or https URL with no credentials and no query"
         );
         ensure!(
+            !self.use_virtual_hosted_style
+                || url::Url::parse(&self.format_bucket_url()).is_ok_and(|it| it.domain().is_some()),
+            InvalidInput,
+            "store.use_virtual_hosted_style needs a host name in store.endpoint, and a store.bucket that can precede it"
+        );
+        ensure!(
             self.max_concurrent_requests > 0
                 && self.shared_files_per_put > 0
                 && self.shared_puts_per_s >= 1.0
@@ -76,23 +119,52 @@ impl StoreConfig {
             InvalidInput,
             "store.max_concurrent_requests, store.shared_files_per_put, store.shared_puts_per_s and store.cluster_shared_puts_per_s must be at least 1"
         );
-        let builder = if self.use_environment_credentials {
-            read_environment_credentials()
-        } else {
-            // Without keys, object_store would ask the instance metadata service.
-            ensure!(
-                !self.access_key_id.is_empty() && !self.secret_access_key.is_empty(),
-                InvalidInput,
-                "set store.access_key_id and store.secret_access_key, or store.use_environment_credentials"
-            );
-            AmazonS3Builder::new()
+        // Without keys, object_store would ask the instance metadata service.
+        ensure!(
+            self.use_environment_credentials
+                || !self.access_key_id.is_empty() && !self.secret_access_key.is_empty(),
+            InvalidInput,
+            "set store.access_key_id and store.secret_access_key, or store.use_environment_credentials"
+        );
+        let client = self.finish_client(self.start_client(), HeaderMap::new())?;
+        Ok(match self.use_environment_credentials {
+            true => Arc::new(RefreshingCredentials::new(client.credentials().clone())),
+            false => client.credentials().clone(),
+        })
+    }
+
+    /// Builds a client that sends each request once and sets no timeout: [`crate::Store`] does both.
+    pub(crate) fn build_client(
+        &self,
+        credentials: &AwsCredentialProvider,
+        default_headers: HeaderMap,
+    ) -> Result<AmazonS3> {
+        self.finish_client(
+            self.start_client().with_credentials(credentials.clone()),
+            default_headers,
+        )
+    }
+
+    fn start_client(&self) -> AmazonS3Builder {
+        match self.use_environment_credentials {
+            true => read_environment_credentials(),
+            false => AmazonS3Builder::new()
                 .with_access_key_id(&self.access_key_id)
-                .with_secret_access_key(&self.secret_access_key)
-        };
+                .with_secret_access_key(&self.secret_access_key),
+        }
+    }
+
+    fn finish_client(
+        &self,
+        builder: AmazonS3Builder,
+        default_headers: HeaderMap,
+    ) -> Result<AmazonS3> {
         builder
             .with_client_options(self.build_client_options().with_default_headers(default_headers))
             .with_http_connector(RangeConnector)
-            .with_endpoint(endpoint)
+            // With this option, object_store takes the endpoint for the bucket's URL, in either style.
+            .with_virtual_hosted_style_request(true)
+            .with_endpoint(self.format_bucket_url())
             .with_bucket_name(&self.bucket)
             .with_region(&self.region)
             .with_unsigned_payload(true)
@@ -111,6 +183,7 @@ impl StoreConfig {
         ClientOptions::new()
             .with_allow_http(self.endpoint.starts_with("http:"))
             .with_timeout_disabled()
+            .with_connect_timeout(CONNECT_TIMEOUT)
             .with_pool_idle_timeout(POOL_IDLE_TIMEOUT)
     }
 }
@@ -150,5 +223,29 @@ impl fmt::Debug for StoreConfig {
             .field("endpoint", &self.endpoint)
             .field("bucket", &self.bucket)
             .finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::signer::Signer;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn virtual_hosted_style_puts_the_bucket_into_the_host_name() {
+        let config = StoreConfig {
+            endpoint: "https://s3.example:9000/".into(),
+            use_virtual_hosted_style: true,
+            access_key_id: "key".into(),
+            secret_access_key: "secret".into(),
+            ..Default::default()
+        };
+        let client = config.build_client(&config.build_credentials().unwrap(), HeaderMap::new());
+        let (path, lifetime) = ("a/b".into(), std::time::Duration::from_secs(1));
+        let url = client.unwrap().signed_url(http::Method::GET, &path, lifetime).await.unwrap();
+        assert!(url.as_str().starts_with("https://pennon.s3.example:9000/a/b?"), "{url}");
+        let config = StoreConfig { endpoint: "http://127.0.0.1:1".into(), ..config };
+        assert!(config.build_credentials().unwrap_err().message.contains("host name"));
     }
 }

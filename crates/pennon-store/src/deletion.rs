@@ -8,6 +8,7 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use pennon_core::{Error, Result};
 
+use crate::error::is_throttling;
 use crate::executor::{BodySize, Request};
 use crate::store::{MAX_KEY_COUNT, parse_key};
 use crate::{Priority, Store};
@@ -59,6 +60,8 @@ impl Store {
                 while let Some(result) = results.next().await {
                     match result {
                         Ok(path) => _ = remaining_paths.lock().remove(&path),
+                        // The limits must adapt, whatever else has failed.
+                        Err(cause) if is_throttling(&cause) => outcome = Err(cause),
                         Err(cause) => outcome = outcome.and(Err(cause)),
                     }
                 }

@@ -6,6 +6,8 @@ use object_store::RetryError;
 use object_store::client::HttpError;
 use pennon_core::ErrorKind;
 
+use crate::credentials::MissingCredentials;
+
 /// The codes with which S3 refuses what a caller chose: a range, or the parts of an upload.
 const CALLER_ERROR_CODES: [&str; 4] =
     ["InvalidRange", "InvalidPart", "InvalidPartOrder", "EntityTooSmall"];
@@ -21,6 +23,10 @@ const TRANSIENT_ERROR_CODES: [&str; 5] = [
 ];
 
 const MAX_ERROR_CODE_BYTES: usize = 64;
+const MAX_MESSAGE_WORD_COUNT: usize = 64;
+/// An access key id has 20 characters. Tokens and signatures have more.
+const MAX_PLAIN_WORD_BYTES: usize = 19;
+const MAX_NAME_BYTES: usize = 160;
 
 /// The error reply to a request of [`crate::bucket_requests`].
 #[derive(Debug)]
@@ -51,12 +57,31 @@ pub(crate) fn find_reply(error: &object_store::Error) -> Option<(u16, &str)> {
     })
 }
 
-/// The message for clients and logs. It takes only the status and the error code from a reply: a
-/// store or a credential provider may repeat the credentials of a request, and a parser quotes its input.
+/// A bulk delete reports the throttling of single keys inside a reply of 200.
+pub(crate) fn is_throttling(error: &object_store::Error) -> bool {
+    match find_reply(error) {
+        Some((status, _)) => matches!(status, 429 | 503),
+        None => error.to_string().ends_with("(code: SlowDown)"),
+    }
+}
+
+/// The message for clients and logs. From a reply it takes only the status, the error code, the
+/// request id and the plain words of the message: a store or a credential provider may repeat the
+/// credentials of a request, and a parser quotes its input.
 pub(crate) fn describe_error(error: &object_store::Error) -> String {
     if let Some((status, body)) = find_reply(error) {
         let code = find_error_code(body, "<Code>", "</Code>");
-        return format!("status {status}, {}", code.unwrap_or("no S3 error code"));
+        let mut description = format!("status {status}, {}", code.unwrap_or("no S3 error code"));
+        if let Some(request_id) = find_error_code(body, "<RequestId>", "</RequestId>") {
+            description += &format!(", request id {request_id}");
+            if let Some(message) = find_enclosed_text(body, "<Message>", "</Message>") {
+                description += &format!(": {}", redact_message(message));
+            }
+        }
+        return description;
+    }
+    if let Some(cause) = iter_causes(error).find(|cause| cause.is::<MissingCredentials>()) {
+        return cause.to_string();
     }
     if let Some(cause) = iter_causes(error).skip_while(|cause| !cause.is::<HttpError>()).last() {
         return format!("the HTTP request failed: {cause}");
@@ -72,8 +97,24 @@ pub(crate) fn describe_error(error: &object_store::Error) -> String {
     }
 }
 
+/// Keeps short words, and the names of the resources and actions that a refusal gives.
+fn redact_message(message: &str) -> String {
+    let message = message.replace("&quot;", "");
+    let words = message.split_ascii_whitespace().take(MAX_MESSAGE_WORD_COUNT).map(|word| {
+        let is_name = ["arn:", "s3:", "kms:"].iter().any(|prefix| word.starts_with(prefix));
+        let max_bytes = if is_name { MAX_NAME_BYTES } else { MAX_PLAIN_WORD_BYTES };
+        let is_plain = word.bytes().all(|byte| byte.is_ascii_graphic() && byte != b'=');
+        if is_plain && word.len() <= max_bytes { word } else { "<hidden>" }
+    });
+    Vec::from_iter(words).join(" ")
+}
+
+fn find_enclosed_text<'a>(text: &'a str, prefix: &str, suffix: &str) -> Option<&'a str> {
+    Some(text.split_once(prefix)?.1.split_once(suffix)?.0)
+}
+
 fn find_error_code<'a>(text: &'a str, prefix: &str, suffix: &str) -> Option<&'a str> {
-    let code = text.split_once(prefix)?.1.split_once(suffix)?.0;
+    let code = find_enclosed_text(text, prefix, suffix)?;
     let is_code =
         code.len() <= MAX_ERROR_CODE_BYTES && code.bytes().all(|byte| byte.is_ascii_alphanumeric());
     is_code.then_some(code)
@@ -129,6 +170,18 @@ mod tests {
             let message = describe_error(&object_store::Error::Generic { store: "S3", source });
             assert!(message.contains(expected) && !message.contains("secret"), "{message}");
         }
+    }
+
+    #[test]
+    fn description_has_the_request_id_and_the_message_without_tokens() {
+        let body = "<Error><Code>AccessDenied</Code><Message>User: arn:aws:sts::123456789012:assumed-role/pennon \
+            cannot kms:GenerateDataKey with IQoJb3JpZ2luX2VjEPr0123456789 token=short</Message><RequestId>4442587FB7D0A2F9</RequestId></Error>";
+        let source = Box::new(RefusedRequest { status: 403, body: body.into() });
+        assert_eq!(
+            describe_error(&object_store::Error::Generic { store: "S3", source }),
+            "status 403, AccessDenied, request id 4442587FB7D0A2F9: User: \
+             arn:aws:sts::123456789012:assumed-role/pennon cannot kms:GenerateDataKey with <hidden> <hidden>"
+        );
     }
 
     #[test]

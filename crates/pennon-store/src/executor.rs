@@ -12,9 +12,10 @@ use pennon_core::{Error, ErrorKind, Result, ensure, error};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::StoreConfig;
-use crate::error::{classify_error, describe_error, find_reply};
+use crate::error::{classify_error, describe_error, is_throttling};
 use crate::identity::is_verification_key;
-use crate::limiter::{Limiter, Permit, Priority};
+use crate::limiter::Priority;
+use crate::prefix_limits::{PrefixLimits, RequestPermit};
 
 /// An attempt may take this long, and the time of its body at its share of `SLOWEST_BYTES_PER_S`.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -90,7 +91,7 @@ struct Hedging {
 }
 
 pub(crate) struct Executor {
-    pub limiter: Arc<Limiter>,
+    pub limits: PrefixLimits,
     pub is_suspended: AtomicBool,
     retry_timeout: Duration,
     hedging: Mutex<Hedging>,
@@ -106,9 +107,8 @@ pub(crate) struct Executor {
 
 impl Executor {
     pub fn new(config: &StoreConfig, kind: &'static str) -> Arc<Self> {
-        let limit_gauge = metrics::gauge!("pennon_store_concurrency_limit", "kind" => kind);
         Arc::new(Self {
-            limiter: Limiter::new(config.max_concurrent_requests, limit_gauge),
+            limits: PrefixLimits::new(config.max_concurrent_requests, kind),
             is_suspended: AtomicBool::new(false),
             retry_timeout: Duration::from_millis(config.retry_timeout_ms.min(u32::MAX.into())),
             hedging: Mutex::new(Hedging { latency_s: 0.15, tokens: MAX_HEDGE_TOKENS }),
@@ -131,7 +131,7 @@ impl Executor {
     pub async fn execute_request<T, F>(
         self: &Arc<Self>,
         request: Request<'_>,
-        permit: Option<Permit>,
+        permit: Option<RequestPermit>,
         send: impl Fn() -> F,
     ) -> Result<T>
     where
@@ -155,7 +155,7 @@ impl Executor {
     async fn retry_request<T, F>(
         self: &Arc<Self>,
         request: Request<'_>,
-        mut permit: Option<Permit>,
+        mut permit: Option<RequestPermit>,
         retry_timeout: Duration,
         send: impl Fn() -> F,
     ) -> Result<T>
@@ -180,7 +180,7 @@ impl Executor {
                 None => {
                     let (queued_at, priority) = (Instant::now(), request.priority);
                     let permit =
-                        timeout_at(wait_deadline, self.limiter.acquire_permit(priority)).await;
+                        timeout_at(wait_deadline, self.limits.acquire_permit(key, priority)).await;
                     if priority == Priority::Demand {
                         self.queue_histogram.record(queued_at.elapsed());
                     }
@@ -212,7 +212,7 @@ impl Executor {
     async fn run_hedged_attempt<T, F>(
         self: &Arc<Self>,
         request: &Request<'_>,
-        permit: Permit,
+        permit: RequestPermit,
         send: &impl Fn() -> F,
     ) -> Result<T>
     where
@@ -249,7 +249,9 @@ impl Executor {
                 return result;
             }
         }
-        let Some(permit) = self.try_acquire_hedge_permit() else { return attempt.await };
+        let Some(permit) = self.try_acquire_hedge_permit(request.description.1) else {
+            return attempt.await;
+        };
         let mut attempts =
             FuturesUnordered::from_iter([attempt, Box::pin(start_attempt(permit, true))]);
         match attempts.next().await.expect("two attempts are in flight") {
@@ -262,9 +264,10 @@ impl Executor {
         }
     }
 
-    fn try_acquire_hedge_permit(&self) -> Option<Permit> {
+    fn try_acquire_hedge_permit(&self, key: &str) -> Option<RequestPermit> {
         let mut hedging = self.hedging.lock();
-        let permit = (hedging.tokens >= 1.0).then(|| self.limiter.try_acquire_spare_permit())??;
+        let permit =
+            (hedging.tokens >= 1.0).then(|| self.limits.try_acquire_spare_permit(key))??;
         hedging.tokens -= 1.0;
         self.hedge_counter.increment(1);
         Some(permit)
@@ -274,7 +277,7 @@ impl Executor {
         self: Arc<Self>,
         operation: &'static str,
         body_size: BodySize,
-        permit: Permit,
+        permit: RequestPermit,
         is_hedge: bool,
         attempt: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
@@ -287,7 +290,7 @@ impl Executor {
             .record(started_at.elapsed());
         let error = match result {
             Ok(Ok(value)) => {
-                permit.report_answer(false);
+                self.limits.report_answer(permit, false);
                 let body_bytes = body_size.get_bytes();
                 if body_bytes <= MAX_SAMPLED_BODY_BYTES {
                     self.record_latency(
@@ -299,11 +302,11 @@ impl Executor {
             }
             Ok(Err(cause)) => {
                 let kind = classify_error(&cause);
-                if matches!(find_reply(&cause), Some((429 | 503, _))) {
+                if is_throttling(&cause) {
                     self.throttle_counter.increment(1);
-                    permit.report_answer(true);
+                    self.limits.report_answer(permit, true);
                 } else if kind == ErrorKind::NotFound {
-                    permit.report_answer(false);
+                    self.limits.report_answer(permit, false);
                 } else {
                     permit.report_failure();
                 }

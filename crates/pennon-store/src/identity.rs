@@ -96,7 +96,7 @@ impl Store {
         Ok(())
     }
 
-    /// With a key prefix in the settings, every request works but a listing, which a restore needs.
+    /// With a key prefix in `bucket` or `endpoint`, every request works but a listing, which a restore needs.
     async fn probe_listing(&self, key: &str) -> Result<()> {
         let check_objects = |objects: Vec<ObjectInfo>| {
             ensure!(objects.iter().any(|it| it.key == key), InvalidInput, "a listing lacks {key}");
@@ -104,7 +104,7 @@ impl Store {
         };
         self.list(key, Priority::Demand).await.and_then(check_objects).map_err(|cause| {
             cause.add_context(format!(
-                "cannot list {}; store.bucket must be only the name of the bucket, and store.endpoint must not include it",
+                "cannot list {}; store.bucket must be only the name of the bucket, and store.endpoint must not include it. A directory goes into store.key_prefix",
                 self.describe_bucket()
             ))
         })

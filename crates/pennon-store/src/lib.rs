@@ -3,6 +3,7 @@
 mod bucket_requests;
 mod conditional;
 mod config;
+mod credentials;
 mod delete_intents;
 mod deletion;
 mod error;
@@ -11,6 +12,7 @@ mod identity;
 mod late_writes;
 mod limiter;
 mod listing;
+mod prefix_limits;
 mod range_client;
 mod shared_upload;
 mod store;

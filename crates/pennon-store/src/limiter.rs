@@ -138,6 +138,14 @@ impl Permit {
         self.limiter.iter().for_each(|limiter| limiter.state.lock().has_failure = true);
     }
 
+    /// Releases the permit of a request whose throttling another limiter has taken into account.
+    pub fn report_prefix_throttling(self) {
+        if let Some(limiter) = &self.limiter {
+            let mut state = limiter.state.lock();
+            (state.unanswered_since, state.has_failure) = (None, false);
+        }
+    }
+
     /// Adapts the limit to the store's answer, and releases the permit.
     pub fn report_answer(self, is_throttled: bool) {
         let Some(limiter) = &self.limiter else { return };

@@ -4,6 +4,7 @@
 //! Pennon can neither write nor read such an object, so it is always another program's.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryStreamExt;
 use object_store::ObjectStore;
@@ -64,22 +65,35 @@ impl Store {
     }
 
     /// The unfinished uploads whose key starts with `prefix`. MinIO lists none unless `prefix` is
-    /// empty or a whole key, so this lists the bucket's.
+    /// empty or a whole key, so this lists the bucket's until the store has shown that it takes a prefix.
     pub async fn list_multipart_uploads(
         &self,
         prefix: &str,
         priority: Priority,
     ) -> Result<Vec<MultipartUploadInfo>> {
         let Some(client) = &self.bucket_client else { return Ok(Vec::new()) };
-        let send = |query| {
-            let client = client.clone();
-            async move { client.list_uploads(query).await }
+        let list_uploads = async |prefix: &str, is_filtered: bool, min_count: usize| {
+            let send = |mut query: Query| {
+                let client = client.clone();
+                query.extend(is_filtered.then(|| ("prefix", prefix.to_owned())));
+                async move { client.list_uploads(query).await }
+            };
+            let is_listed = |upload: &MultipartUploadInfo| {
+                upload.key.starts_with(prefix) && parse_key(&upload.key).is_ok()
+            };
+            let description = ("ListMultipartUploads", prefix);
+            self.collect_pages(description, Vec::new(), min_count, priority, send, is_listed).await
         };
-        let is_listed = |upload: &MultipartUploadInfo| {
-            upload.key.starts_with(prefix) && parse_key(&upload.key).is_ok()
-        };
-        let description = ("ListMultipartUploads", prefix);
-        self.collect_pages(description, Vec::new(), usize::MAX, priority, send, is_listed).await
+        if client.has_upload_prefixes.load(Relaxed) {
+            return list_uploads(prefix, true, usize::MAX).await;
+        }
+        let mut uploads = list_uploads("", false, usize::MAX).await?;
+        if let Some((directory, _)) = uploads.iter().find_map(|it| it.key.rsplit_once('/')) {
+            let has_prefixes = !list_uploads(&format!("{directory}/"), true, 1).await?.is_empty();
+            client.has_upload_prefixes.fetch_or(has_prefixes, Relaxed);
+        }
+        uploads.retain(|upload| upload.key.starts_with(prefix));
+        Ok(uploads)
     }
 
     async fn list_objects(

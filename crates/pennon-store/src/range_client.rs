@@ -24,6 +24,8 @@ use pennon_transport::TlsConfig;
 use tokio::runtime;
 
 pub(crate) const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Allows one lost SYN, and leaves an attempt the time to fail with a cause.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
 const READ_BUFFER_BYTES: usize = 32 << 10;
 /// For each runtime. A connection takes about 60 KB.
 const MAX_IDLE_CONNECTION_COUNT: usize = 128;
@@ -39,6 +41,7 @@ impl HttpConnector for RangeConnector {
             .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
         let mut tcp_connector = connect::HttpConnector::new();
         tcp_connector.set_nodelay(true);
+        tcp_connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         tcp_connector.enforce_http(false);
         let connector = HttpsConnectorBuilder::new()
             .with_tls_config((*tls_config).clone())

@@ -13,14 +13,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use object_store::{PutMode, PutPayload};
-use pennon_core::layout::get_shared_object_key;
+use pennon_core::layout::{SHARED_OBJECT_PREFIX, get_shared_object_key};
 use pennon_core::{Result, SharedObjectId, error};
 use pennon_transport::catch_panic;
 use tokio::runtime::{self, Handle};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::limiter::Permit;
+use crate::prefix_limits::RequestPermit;
 use crate::{Priority, Store};
 
 const MAX_QUEUED_FILE_COUNT: usize = 16_384;
@@ -188,8 +188,10 @@ impl Dispatcher {
                 }
             }
             self.collect_members(&mut group).await;
+            let directory = format!("{SHARED_OBJECT_PREFIX}/");
             // While the store throttles, this waits, and the object grows.
-            let permit = self.store.writes.limiter.acquire_permit(Priority::Demand).await.ok();
+            let permit =
+                self.store.writes.limits.acquire_permit(&directory, Priority::Demand).await.ok();
             self.take_queued_members(&mut group);
             if !group.waiters.is_empty() {
                 group.waiters.clear();
@@ -208,7 +210,7 @@ impl Dispatcher {
                 self.store.config.duplicate_shared_files && size_bytes < PROMPT_PUT_BYTES;
             let has_spare_token = is_duplicated && self.tokens >= MAX_TOKENS / 2.0;
             let spare_permit = has_spare_token
-                .then(|| self.store.writes.limiter.try_acquire_spare_permit())
+                .then(|| self.store.writes.limits.try_acquire_spare_permit(&directory))
                 .flatten();
             let next_files =
                 if is_duplicated && spare_permit.is_none() { files.clone() } else { Vec::new() };
@@ -274,7 +276,7 @@ async fn put_object(
     store: Arc<Store>,
     object_id: SharedObjectId,
     files: Vec<PendingFile>,
-    permit: Option<Permit>,
+    permit: Option<RequestPermit>,
 ) {
     let payload: PutPayload = files.iter().map(|file| file.data.clone()).collect();
     let key = get_shared_object_key(object_id);

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use object_store::memory::InMemory;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
+use object_store::prefix::PrefixStore;
 use object_store::{
     GetOptions, HeaderMap, HeaderValue, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
     PutPayload,
@@ -18,7 +19,7 @@ use crate::bucket_requests::BucketClient;
 use crate::error::may_be_empty_object;
 use crate::executor::{BodySize, Executor, Request};
 use crate::late_writes::LateWrites;
-use crate::limiter::Permit;
+use crate::prefix_limits::RequestPermit;
 use crate::{Priority, StoreConfig};
 
 /// The most keys that S3 lists or deletes in one request.
@@ -73,16 +74,21 @@ pub struct Store {
 
 impl Store {
     pub fn new(config: StoreConfig) -> Result<Self> {
-        let client = Arc::new(config.build_client(HeaderMap::new())?);
+        let credentials = config.build_credentials()?;
+        let build_backend = |default_headers| {
+            let client = config.build_client(&credentials, default_headers)?;
+            Result::Ok(Arc::new(PrefixStore::new(client, config.parse_key_prefix()?)))
+        };
+        let client = build_backend(HeaderMap::new())?;
         let mut condition = HeaderMap::new();
         condition.insert("if-none-match", HeaderValue::from_static("*"));
         Ok(Self {
-            conditional_backend: Some(Arc::new(config.build_client(condition)?)),
-            shared_upload_backend: Arc::new(config.build_client(HeaderMap::new())?),
-            maintenance_backend: Arc::new(config.build_client(HeaderMap::new())?),
-            small_read_backend: Arc::new(config.build_client(HeaderMap::new())?),
+            conditional_backend: Some(build_backend(condition)?),
+            shared_upload_backend: build_backend(HeaderMap::new())?,
+            maintenance_backend: build_backend(HeaderMap::new())?,
+            small_read_backend: build_backend(HeaderMap::new())?,
             multipart_backend: Some(client.clone()),
-            bucket_client: Some(BucketClient::new(&config, &client)?),
+            bucket_client: Some(BucketClient::new(&config, credentials.clone(), client.clone())?),
             ..Self::from_backend(client, config)
         })
     }
@@ -199,7 +205,7 @@ impl Store {
         payload: PutPayload,
         mode: PutMode,
         priority: Priority,
-        permit: Option<Permit>,
+        permit: Option<RequestPermit>,
     ) -> Result<()> {
         let is_shared = key.starts_with(SHARED_OBJECT_PREFIX);
         let backend =
@@ -225,12 +231,12 @@ impl Store {
 
     /// Whether the store has neither served nor throttled a read for a second after one was sent.
     pub fn is_unresponsive(&self) -> bool {
-        self.reads.limiter.is_store_unresponsive()
+        self.reads.limits.node_limiter.is_store_unresponsive()
     }
 
     /// The time since the first read after the store's last answer was sent, or else zero.
     pub fn get_unanswered_duration(&self) -> std::time::Duration {
-        self.reads.limiter.get_unanswered_duration()
+        self.reads.limits.node_limiter.get_unanswered_duration()
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {

@@ -1,6 +1,7 @@
 //! The store client against the simulator.
 
 mod faults;
+mod limits;
 mod listings_and_deletes;
 mod uploads;
 

@@ -236,20 +236,14 @@ pub(super) async fn register_table(
         )
         .into());
     }
-    let store_bucket = &call.services.config.store.bucket;
-    let location = match request.location.split_once("://") {
-        None => request.location.as_str(),
-        Some((scheme, path)) => {
-            (path.split_once('/'))
-                .filter(|(bucket, _)| scheme == "s3" && [store_bucket, BUCKET].contains(bucket))
-                .ok_or_else(|| {
-                    error!(
-                        InvalidInput,
-                        "location {:?} is not under s3://{store_bucket}/", request.location
-                    )
-                })?
-                .1
+    let root_uris = [call.services.config.store.format_root_uri(), format!("s3://{BUCKET}/")];
+    let location = match root_uris.iter().find_map(|uri| request.location.strip_prefix(uri)) {
+        Some(location) => location,
+        None if request.location.contains("://") => {
+            let (location, uri) = (&request.location, &root_uris[0]);
+            return Err(error!(InvalidInput, "location {location:?} is not under {uri}").into());
         }
+        None => &request.location,
     };
     let properties = request.properties.into_iter().flatten().collect();
     let info = register::register_table(
@@ -282,7 +276,7 @@ pub(super) async fn deregister_table(
     Ok(Json(DeregisterTableResponse {
         id: get_identifier(&info.name),
         // The gateway no longer serves the table, so this is its location in the store.
-        location: Some(format!("s3://{}/{}", call.services.config.store.bucket, info.location)),
+        location: Some(call.services.config.store.format_root_uri() + &info.location),
         properties: get_properties(&info),
         ..Default::default()
     }))

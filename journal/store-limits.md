@@ -1,0 +1,23 @@
+# Throttled prefixes and role credentials
+
+## Problem
+
+Amazon documents 5,500 reads and 3,500 writes a second for each partitioned prefix, and does not tell where partitions begin. A node had one
+limit for reads and one for writes, which fell to one request while a single table was throttled.
+
+| Option | Result |
+|---|---|
+| A limiter for every prefix | Not built: when the whole bucket is one partition, 100,000 limiters of at least one request each limit nothing |
+| **A limiter for each of the first four throttled prefixes, and then the node's** | A few hot tables slow only themselves, and a throttled bucket lowers the node's limit as before |
+
+The cost: while a throttled bucket has at most four active prefixes, each gets an equal share, so a commit has no priority over another table's merge.
+
+## Credentials
+
+In object_store 0.14.3, `TokenCache` refreshes inside a request, under a write lock, from five minutes before the expiry, and returns the
+refresh's error although the token is valid. Each of a store's five clients had its own cache, with no retries and no timeout. The expiry is private to the
+library, so the wrapper cannot refresh by it. It asks the library once a second beside the requests, and keeps the last answer.
+
+## Not checked
+
+Nothing ran against Amazon S3. That each key of a bulk delete counts as a write is an assumption of the simulator. Virtual-hosted addressing is tested only by the URL that it builds.
