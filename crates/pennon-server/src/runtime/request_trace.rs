@@ -12,15 +12,15 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::future::Either;
 use parking_lot::Mutex;
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{Result, TableId};
 use pin_project_lite::pin_project;
-use tokio::task::futures::TaskLocalFuture;
 
 /// A thread traces about one fetch in this time, and every fetch below that rate.
-const FETCH_SAMPLE_PERIOD: Duration = Duration::from_millis(2);
-const MAX_FETCH_SAMPLE_GAP: f64 = 256.0;
+const FETCH_SAMPLE_PERIOD: Duration = Duration::from_millis(20);
+const MAX_FETCH_SAMPLE_GAP: f64 = 1024.0;
 /// For each kind of request.
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -133,7 +133,7 @@ impl StageTimes {
 type SharedTimes = Arc<Mutex<StageTimes>>;
 
 tokio::task_local! {
-    static CURRENT_TIMES: Option<SharedTimes>;
+    static CURRENT_TIMES: SharedTimes;
 }
 
 /// Its stage is active until it is dropped.
@@ -172,14 +172,14 @@ pin_project! {
 impl<F: Future> Future for StageFuture<F> {
     type Output = F::Output;
 
-    #[inline]
+    #[inline(always)]
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<F::Output> {
         let this = self.project();
         let poll = this.future.poll(context);
         if poll.is_ready() {
             *this.guard = None;
         } else if this.guard.is_none()
-            && let Ok(Some(times)) = CURRENT_TIMES.try_with(Clone::clone)
+            && let Ok(times) = CURRENT_TIMES.try_with(Clone::clone)
         {
             *this.guard = Some(StageGuard::new(times, *this.stage));
         }
@@ -196,7 +196,10 @@ pub trait InStage: Future + Sized {
 
     /// Lets a future that will run on another task add its stages to the calling task's request.
     fn in_current_trace(self) -> impl Future<Output = Self::Output> {
-        CURRENT_TIMES.scope(CURRENT_TIMES.try_with(Clone::clone).unwrap_or(None), self)
+        match CURRENT_TIMES.try_with(Clone::clone) {
+            Ok(times) => Either::Left(CURRENT_TIMES.scope(times, self)),
+            Err(_) => Either::Right(self),
+        }
     }
 }
 
@@ -329,15 +332,14 @@ impl RequestTrace {
     /// The stages of `future` count, but not those of the tasks that it spawns.
     #[inline]
     pub fn run<T, F: Future<Output = Result<T>>>(self, future: F) -> TracedFuture<F> {
-        let times = self.0.as_ref().map(|trace| trace.times.clone());
-        TracedFuture { future: CURRENT_TIMES.scope(times, future), trace: self.0 }
+        TracedFuture { future, trace: self.0 }
     }
 }
 
 pin_project! {
     pub struct TracedFuture<F> {
         #[pin]
-        future: TaskLocalFuture<Option<SharedTimes>, F>,
+        future: F,
         trace: Option<Box<ActiveTrace>>,
     }
 }
@@ -348,7 +350,9 @@ impl<T, F: Future<Output = Result<T>>> Future for TracedFuture<F> {
     #[inline]
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<T>> {
         let this = self.project();
-        let result = ready!(this.future.poll(context));
+        let Some(trace) = this.trace else { return this.future.poll(context) };
+        let poll_future = || this.future.poll(context);
+        let result = ready!(CURRENT_TIMES.sync_scope(trace.times.clone(), poll_future));
         if let Some(mut trace) = this.trace.take() {
             trace.outcome = if result.is_ok() { "ok" } else { "error" };
         }
@@ -386,8 +390,8 @@ mod tests {
             });
             weights.sum::<u32>() / 1000
         };
-        assert!((90..110).contains(&count_fetches_per_sample(Duration::from_micros(20))));
-        assert_eq!(count_fetches_per_sample(Duration::from_millis(5)), 1);
+        assert!((90..110).contains(&count_fetches_per_sample(Duration::from_micros(200))));
+        assert_eq!(count_fetches_per_sample(Duration::from_millis(50)), 1);
     }
 
     #[test]

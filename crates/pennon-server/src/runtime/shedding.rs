@@ -77,6 +77,8 @@ impl Congestion {
 
 /// Of all threads of the process.
 static PASS_DELAYS: DelayCounter = DelayCounter::new();
+static PASS_HISTOGRAM: std::sync::LazyLock<metrics::Histogram> =
+    std::sync::LazyLock::new(|| metrics::histogram!("pennon_rpc_pass_seconds"));
 
 /// Counts the sampled passes.
 pub fn get_pass_delays() -> DelayCounts {
@@ -126,7 +128,7 @@ pub fn is_thread_overloaded() -> bool {
         tokio::spawn(async move {
             let pass_duration = now.elapsed();
             PASS_DELAYS.record_delay(pass_duration);
-            metrics::histogram!("pennon_rpc_pass_seconds").record(pass_duration);
+            PASS_HISTOGRAM.record(pass_duration);
             let congestion = PROBE.get().map_or(congestion, |probe| probe.congestion);
             let congestion = congestion.add_pass(pass_duration, now - queued_at);
             PROBE.set(Some(Probe { queued_at: now, cpu_time, has_run: true, congestion }));
