@@ -5,8 +5,12 @@ import re
 from pathlib import Path
 from typing import Any
 
+import pytest
 from cluster import Api, Cluster, RemoteTable, start_cluster, wait_until
+from rolling import repeat_in_background, run_command
 from rows import make_rows
+
+import pennon
 
 
 def read_log_events(cluster: Cluster, message: str) -> list[dict[str, Any]]:
@@ -46,3 +50,67 @@ def test_every_served_metric_has_help(tmp_path: Path) -> None:
             text = Api(f"http://{node['metrics_address']}", "").send("GET", "/metrics")[0].decode()
             names = set(re.findall(r"^# TYPE (\S+)", text, re.MULTILINE))
             assert names == set(re.findall(r"^# HELP (\S+) \S", text, re.MULTILINE))
+
+
+def test_top_lists_the_hot_table_first_and_status_shows_each_node(tmp_path: Path) -> None:
+    with start_cluster(tmp_path) as cluster:
+        database = pennon.connect(cluster.url, api_key=cluster.api_key)
+        hot_table, written_table, _ = [
+            database.create_table(name, [{"id": 1}], primary_key="id")
+            for name in ["hot", "written", "idle"]
+        ]
+        with repeat_in_background(lambda _: hot_table.get(keys=[1])):
+            [row] = wait_until(lambda: run_command(cluster, "top")["tables"], "a table is listed")
+            assert (row["table"], row["commits_per_s"]) == ("hot", 0)
+            assert row["fetches_per_s"] > 0
+
+            def find_loaded_status() -> Any:
+                status = run_command(cluster, "status")
+                return any(node["fetches_per_s"] for node in status["cache_nodes"]) and status
+
+            status = wait_until(find_loaded_status, "a node reports its fetches")
+        nodes = status["catalog_nodes"] + status["cache_nodes"]
+        assert all(node["release"] and node["lag"] >= 0 for node in nodes)
+        with repeat_in_background(lambda _: written_table.upsert([{"id": 1}])):
+            rows = wait_until(lambda: run_command(cluster, "top")["tables"], "a table is listed")
+            assert rows[0]["table"] == "written"
+            assert rows[0]["commits_per_s"] > 0
+
+        cluster.api_key = cluster.api.create_key("reader", [], "read").api_key
+        with pytest.raises(RuntimeError, match="lacks the Admin permission"):
+            run_command(cluster, "top")
+
+
+def test_administrative_changes_are_logged_with_their_key(tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--cache-set=log_format=json") as cluster:
+        run_command(cluster, "namespaces", "create", "tenant")
+        api = cluster.api.create_key("cleanup-job", ["tenant"], "admin")
+        table = RemoteTable(api, "tenant$memories").create(make_rows([1]))
+        table.create(make_rows([2]), mode="overwrite")
+        table.post("drop")
+        run_command(cluster, "keys", "revoke", "cleanup-job")
+        expected = {
+            ("create_namespace", "tenant", "$root"),
+            ("create_api_key", "cleanup-job with Admin on /tenant", "$root"),
+            ("overwrite_table", "tenant$memories", "cleanup-job"),
+            ("drop_table", "tenant$memories", "cleanup-job"),
+            ("revoke_api_key", "cleanup-job", "$root"),
+        }
+
+        def find_events() -> list[dict[str, Any]] | None:
+            events = read_log_events(cluster, "administrative change")
+            return events if len(events) >= len(expected) else None
+
+        events = wait_until(find_events, "the changes are in the logs")
+        assert {(it["action"], it["subject"], it["api_key"]) for it in events} == expected
+        assert {event["outcome"] for event in events} == {"ok"}
+
+
+def test_log_names_the_throttled_prefix(tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--cache-set=log_format=json") as cluster:
+        table = RemoteTable(cluster.api, "table").create(make_rows([0]))
+        cluster.set_store_behavior(prefix_rate_limit=[5500, 2])
+        for index in range(4):
+            table.insert(make_rows([index]))
+        events = read_log_events(cluster, "the store is throttling a key prefix")
+        assert ("_pennon/shared", "write") in {(it["prefix"], it["kind"]) for it in events}

@@ -2,16 +2,30 @@
 
 import json
 import shutil
+import subprocess
 import tarfile
+import time
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+import psutil
 import pyarrow as pa
 import pytest
 from bucket import find_plain_table
-from cluster import Api, ApiError, Cluster, RemoteTable, erase_catalog, start_cluster, wait_until
+from cluster import (
+    BINARY,
+    Api,
+    ApiError,
+    Cluster,
+    RemoteTable,
+    erase_catalog,
+    start_cluster,
+    wait_until,
+)
+from node_process import has_exited
 from release_fixture import FAST_STORE, describe_version, list_tags, list_versions, run_command
 from rows import make_rows, make_vector
 from store_proxy import start_proxied_cluster
@@ -174,3 +188,39 @@ def test_tag_file_that_a_release_may_have_written_is_no_fork(
         cluster.connect_store().put_object(Bucket="pennon", Key=key, Body=b'{"version": 1}')
         table.post("tags/delete", {"tag": "first"})
         table.post("deregister")
+
+
+def test_first_start_that_is_killed_at_any_step_can_be_repeated(
+    expected: dict[str, Any], tmp_path: Path
+) -> None:
+    def count_bytes(pattern: str) -> int:
+        with suppress(FileNotFoundError):
+            return sum(path.stat().st_size for path in (tmp_path / "data").glob(pattern))
+        return 0
+
+    def count_log_lines(text: str) -> int:
+        return sum(path.read_text().count(text) for path in (tmp_path / "data").glob("*.log"))
+
+    # The first write of the Raft log, the entry that migrates the state, and the first archive.
+    for measure_progress in [
+        partial(count_bytes, "catalog-*/log-*"),
+        partial(count_log_lines, "started to lead"),
+        partial(count_bytes, "store*/*"),
+    ]:
+        initial_progress = measure_progress()
+        command = [BINARY, "dev", "--no-indexer", "--data-dir", tmp_path / "data", *SETTINGS]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+            try:
+                while measure_progress() == initial_progress:
+                    assert process.poll() is None
+                    time.sleep(0.002)
+                nodes = psutil.Process(process.pid).children()
+                for node in nodes:
+                    node.kill()
+            finally:
+                process.kill()
+        wait_until(
+            lambda nodes=nodes: all(has_exited({"pid": it.pid}) for it in nodes), "they exit"
+        )
+    with start_cluster(tmp_path, *SETTINGS) as cluster:
+        check_cluster(cluster, expected["api_keys"], expected["tables"])

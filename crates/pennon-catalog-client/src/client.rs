@@ -184,6 +184,12 @@ impl CatalogClient {
         read(&self.shared.sessions.replica.metadata.load())
     }
 
+    /// A message that a later version adds may be sent only once this has reached that version. It
+    /// lags the catalog by a heartbeat.
+    pub fn get_cluster_version(&self) -> u8 {
+        self.shared.sessions.cluster_version.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// The tables whose placement changed after `known_epoch`, up to at least the epoch of any
     /// metadata that was read before the call. `None` if they are no longer known.
     pub fn list_moved_tables(&self, known_epoch: u64) -> Option<Vec<TableId>> {

@@ -122,6 +122,8 @@ pub(crate) struct SessionManager {
     pub transaction_lifetime_s: Mutex<Option<u64>>,
     /// That of the leader against which the replica was last checked for lost commits.
     pub recovery_epoch: AtomicU64,
+    /// 0 until the first heartbeat.
+    pub cluster_version: std::sync::atomic::AtomicU8,
     node: Option<CacheNodeInfo>,
     incarnation: u64,
     state: watch::Sender<SessionState>,
@@ -146,6 +148,7 @@ impl SessionManager {
             load_report,
             transaction_lifetime_s,
             recovery_epoch: AtomicU64::default(),
+            cluster_version: 0.into(),
             node,
             incarnation,
             state,
@@ -223,7 +226,8 @@ impl SessionManager {
             }
             let retry_at = Instant::now() + RETRY_DELAY;
             let Err(cause) = self.run_session(&leader).await;
-            if cause.kind == ErrorKind::AlreadyExists {
+            // The cluster has another node with this id, or has finalized an upgrade past this release.
+            if matches!(cause.kind, ErrorKind::AlreadyExists | ErrorKind::Unsupported) {
                 return Err(cause);
             }
             self.close_session(cause);
@@ -255,6 +259,7 @@ impl SessionManager {
             incarnation: self.incarnation,
             timestamp_ms: (self.clock)(),
             report: report.cloned(),
+            release: pennon_proto::catalog::Release::get_current(),
         })
     }
 
@@ -335,12 +340,18 @@ impl SessionManager {
             sent_report = report;
             let sent_at = Instant::now();
             let call = session.connection.call_message(method::HEARTBEAT, &heartbeat);
-            let HeartbeatReply { timestamp_ms, member_addresses, transaction_lifetime_s } = self
+            let HeartbeatReply {
+                timestamp_ms,
+                member_addresses,
+                transaction_lifetime_s,
+                cluster_version,
+            } = self
                 .wait_unless_deposed(call, &session.connection, term, HEARTBEAT_TIMEOUT)
                 .await?;
             *session.answered_at.lock() = Instant::now();
             self.catalog_time.record_reply(sent_at, timestamp_ms);
             *self.transaction_lifetime_s.lock() = Some(transaction_lifetime_s);
+            self.cluster_version.store(cluster_version, Ordering::Relaxed);
             self.discovery.add_addresses(&member_addresses);
             *session.member_addresses.lock() = member_addresses;
             sleep(HEARTBEAT_INTERVAL).await;

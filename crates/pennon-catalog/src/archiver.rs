@@ -60,7 +60,7 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
         context.copied_declarations.lock().record_copy(&state);
         state.clone()
     };
-    let mut writer = None;
+    let (mut writer, version) = (None, state.get_cluster_version());
     let is_changed =
         state.metadata_version != state.archive.metadata_version || state.archive.needs_directory;
     if has_claimed_bucket
@@ -75,7 +75,7 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
         };
         let upload =
             context.store.start_upload(&format_object_key(object_id), Priority::Maintenance);
-        writer = Some(ObjectWriter { object_id, upload, size_bytes: 0 });
+        writer = Some(ObjectWriter { version, object_id, upload, size_bytes: 0 });
     }
     let head = state.archive;
     let update = ArchiveUpdate {
@@ -107,7 +107,7 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
             }
         }
         let (trailer_block, tables) =
-            context.run_blocking(move || (encode_block(&trailer), trailer.tables)).await?;
+            context.run_blocking(move || (encode_block(version, &trailer), trailer.tables)).await?;
         let trailer_offset = writer.size_bytes;
         writer.upload.write(trailer_block).await?;
         writer.upload.write(trailer_offset.to_le_bytes().to_vec().into()).await?;
@@ -192,6 +192,7 @@ fn build_trailer(
 }
 
 struct ObjectWriter {
+    version: pennon_core::stored_format::FormatVersion,
     object_id: u64,
     upload: Upload,
     size_bytes: u64,
@@ -199,7 +200,7 @@ struct ObjectWriter {
 
 impl ObjectWriter {
     async fn write_block(&mut self, value: &impl Serialize) -> Result<BlockAddress> {
-        let block = encode_block(value);
+        let block = encode_block(self.version, value);
         let (object_id, offset) = (self.object_id, self.size_bytes);
         let address = BlockAddress { object_id, offset, size_bytes: block.len() as u64 };
         self.size_bytes += address.size_bytes;

@@ -40,6 +40,8 @@ pub struct CatalogConfig {
     /// empty.
     pub create_cluster: bool,
     pub cluster_secret: String,
+    /// Is accepted too, during a rotation.
+    pub secondary_cluster_secret: Option<String>,
     pub tls: Option<TlsConfig>,
     /// Allows a listener that is not on loopback to serve without TLS.
     pub allow_plaintext: bool,
@@ -72,6 +74,7 @@ impl Default for CatalogConfig {
             peers: Vec::new(),
             create_cluster: false,
             cluster_secret: String::new(),
+            secondary_cluster_secret: None,
             tls: None,
             allow_plaintext: false,
             store: StoreConfig::default(),

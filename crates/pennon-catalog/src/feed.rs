@@ -246,6 +246,18 @@ impl Feed {
         Ok((event_count, pending_count.and_then(|count| session.event_tables.list_tables(count))))
     }
 
+    /// The events that each node has not applied, in its newest session.
+    pub fn list_lags(&self) -> BTreeMap<NodeId, u64> {
+        let feed = self.0.lock();
+        let mut sessions = Vec::from_iter(feed.sessions.values());
+        sessions.sort_by_key(|session| session.polled_at);
+        BTreeMap::from_iter(sessions.into_iter().filter_map(|session| {
+            let applied_count = session.applied_count.borrow().unwrap_or(session.delivered_count);
+            let event_count = session.delivered_count + session.events.len() as u64;
+            Some((session.node_id?, event_count.saturating_sub(applied_count)))
+        }))
+    }
+
     /// A reply is lost only with its connection, which ends the session, so events are sent once.
     pub async fn poll_events(&self, position: SessionPosition) -> Result<FeedBatch> {
         let has_events = self.0.lock().get_session(position.session_id)?.has_events.clone();

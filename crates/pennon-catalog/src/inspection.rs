@@ -34,7 +34,7 @@ impl CatalogNode {
     /// Logs a delta whose parent is no longer the head, as a deposed sequencer would.
     pub fn propose_without_sequencer(&self, delta: Delta) {
         if let Some(term) = self.get_leadership().ready_term {
-            let mut encoder = EntryEncoder::new();
+            let mut encoder = EntryEncoder::new(self.context.replica.get_cluster_version());
             encoder.push_record(&Record::Commit(vec![Arc::new(delta)], Default::default()));
             drop(self.context.raft.propose(term, encoder.finish()));
         }

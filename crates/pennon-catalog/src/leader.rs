@@ -49,6 +49,7 @@ use crate::{
     sequencer::{Request, Sequencer},
     state::{COMMAND_SCOPE, CommandContext, Output, Record},
     threads::Threads,
+    upgrade::{check_release, finalize_upgrade},
 };
 
 /// A larger commit or feed batch is not coded on the connection's task, which has other requests.
@@ -191,7 +192,9 @@ impl Leader {
                 encode_message(&replica.feed.change_subscriptions(&replica.state.lock(), request)?)
             }
             method::HEARTBEAT => {
+                let cluster_version = self.context.replica.get_cluster_version();
                 if let Some(heartbeat) = decode_message::<Option<Heartbeat>>(&body)? {
+                    check_release(&heartbeat.release, cluster_version)?;
                     let (node_id, wall_time_ms) = (heartbeat.node.id, heartbeat.timestamp_ms);
                     self.nodes.record_heartbeat(heartbeat)?;
                     self.context.catalog_clock.record_sample(node_id, wall_time_ms);
@@ -200,6 +203,7 @@ impl Leader {
                     timestamp_ms: self.context.catalog_clock.get_shared_time_ms(),
                     member_addresses: self.context.list_member_addresses(),
                     transaction_lifetime_s: self.context.config.transaction_lifetime_s,
+                    cluster_version: cluster_version as u8,
                 })
             }
             method::OPEN_SESSION => {
@@ -353,6 +357,7 @@ impl Leader {
                 self.context.raft.add_voter(node_id, address).await?
             }
             Command::RemoveVoter { node_id } => self.context.raft.remove_voter(node_id).await?,
+            Command::FinalizeUpgrade => finalize_upgrade(self).await?,
             Command::Archive => {
                 self.handle.confirm_leadership().await?;
                 self.write_archive(true).await?;

@@ -34,6 +34,7 @@ mod speculation;
 mod state;
 mod stored_value;
 mod threads;
+mod upgrade;
 
 use std::sync::Arc;
 
@@ -82,6 +83,9 @@ pub async fn run_with_environment(
     config.validate()?;
     ensure!(!config.data_dir.as_os_str().is_empty(), InvalidInput, "data_dir is not set");
     let mut options = ServerOptions::new(&config.cluster_secret, config.tls.as_ref())?;
+    options
+        .cluster_secrets
+        .extend(config.secondary_cluster_secret.clone().filter(|it| !it.is_empty()));
     options.max_request_bytes = MAX_MESSAGE_BYTES;
     let credential =
         Credential::Node { id: config.node_id, cluster_secret: config.cluster_secret.clone() };

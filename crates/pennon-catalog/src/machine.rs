@@ -34,9 +34,15 @@ pub(crate) struct Replica {
     pub state: Mutex<CatalogState>,
     pub feed: Feed,
     pub history_transfers: HistoryTransfers,
+    /// That of `state`, for heartbeats, which must not wait for a long entry.
+    cluster_version: Mutex<FormatVersion>,
 }
 
 impl Replica {
+    pub fn get_cluster_version(&self) -> FormatVersion {
+        FormatVersion::OLDEST_WRITABLE.max(*self.cluster_version.lock())
+    }
+
     pub fn clone_state(&self) -> CatalogState {
         self.state.lock().clone()
     }
@@ -54,8 +60,8 @@ impl Replica {
 pub(crate) struct EntryEncoder(Vec<u8>);
 
 impl EntryEncoder {
-    pub fn new() -> Self {
-        Self(vec![FormatVersion::CURRENT as u8])
+    pub fn new(version: FormatVersion) -> Self {
+        Self(vec![version as u8])
     }
 
     pub fn push_record(&mut self, record: &Record) {
@@ -101,6 +107,7 @@ impl StateMachine for Machine {
             .unwrap_or_else(|cause| panic!("cannot apply log entry {index}: {cause}"));
         let mut state = self.0.state.lock();
         state.start_entry(version);
+        *self.0.cluster_version.lock() = state.get_cluster_version();
         let outputs = state.apply_records(&records);
         let events = state.take_events();
         self.0.feed.publish_events(events, &state.metadata);
@@ -115,7 +122,7 @@ impl StateMachine for Machine {
         Box::new(move |writer| {
             let tables = std::mem::take(&mut state.tables);
             writer.write_all(SNAPSHOT_MAGIC)?;
-            writer.write_all(&[FormatVersion::CURRENT as u8])?;
+            writer.write_all(&[state.get_cluster_version() as u8])?;
             write_frame(writer, &(state, tables.len()))?;
             let records = OrdMap::clone(&tables);
             // Each record is released once it is written.
@@ -144,6 +151,7 @@ impl StateMachine for Machine {
         state.rebuild_location_index();
         let mut applied_state = self.0.state.lock();
         self.0.feed.close_sessions();
+        *self.0.cluster_version.lock() = state.get_cluster_version();
         std::mem::swap(&mut *applied_state, &mut state);
         Ok(())
     }

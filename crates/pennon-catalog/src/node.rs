@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pennon_core::{Error, NodeId, Result, encoding::Packed, ensure, error};
 use pennon_proto::catalog::{
     AppliedStateRequest, BucketTokenReply, CatalogMemberStatus, CatalogSettings, CatalogStatus,
-    Clock, ClusterIdentity, Command, Heartbeat, LeaderProbe, LeaderReply, method,
+    Clock, ClusterIdentity, Command, Heartbeat, LeaderProbe, LeaderReply, Release, method,
 };
 use pennon_raft::{
     Admission, FileSystem, MemberStatus, Network, RAFT_METHODS, RaftConfig, RaftNode,
@@ -40,6 +40,7 @@ use crate::{
     recovery::incarnation::needs_recovery,
     state::MARK_LIFETIME_MS,
     threads::{RequestKinds, Threads},
+    upgrade::{check_release, read_member_releases},
 };
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(250);
@@ -231,6 +232,7 @@ impl NodeState {
                 let (cluster_id, heartbeat): (u64, Option<Heartbeat>) = decode_message(&body)?;
                 self.check_cluster_id(cluster_id)?;
                 if let Some(heartbeat) = heartbeat {
+                    check_release(&heartbeat.release, self.context.replica.get_cluster_version())?;
                     let (node_id, wall_time_ms) = (heartbeat.node.id, heartbeat.timestamp_ms);
                     ensure!(
                         raft.get_members().iter().all(|(member_id, _)| *member_id != node_id),
@@ -257,6 +259,7 @@ impl NodeState {
         let backlog = state.get_backlog();
         let archived_at_ms = state.archive.clock_ms.max(state.created_at_ms);
         for (name, value) in [
+            ("pennon_cluster_version", state.get_cluster_version() as u64),
             ("pennon_catalog_tables", backlog.table_count),
             ("pennon_catalog_fragments", backlog.fragment_count),
             ("pennon_catalog_recent_versions", backlog.recent_version_count),
@@ -272,7 +275,8 @@ impl NodeState {
     }
 
     async fn get_status(&self) -> CatalogStatus {
-        let status = self.context.raft.get_status().await;
+        let (status, mut releases) =
+            tokio::join!(self.context.raft.get_status(), read_member_releases(&self.context));
         let convert_member = |member: MemberStatus| CatalogMemberStatus {
             id: member.node_id,
             address: member.address,
@@ -285,6 +289,7 @@ impl NodeState {
             },
             applied_index: member.applied_index,
             zone: member.zone,
+            release: releases.remove(&member.node_id).flatten(),
         };
         // Raft names the last leader until another is elected.
         let is_leading = |node_id: &NodeId| match *node_id == self.context.config.node_id {
@@ -301,8 +306,9 @@ impl NodeState {
             cache_nodes: self
                 .leader
                 .load_full()
-                .map(|leader| leader.nodes.list_usage())
+                .map(|leader| leader.nodes.list_usage(&self.context.replica.feed.list_lags()))
                 .unwrap_or_default(),
+            cluster_version: self.context.replica.get_cluster_version() as u8,
         }
     }
 }
@@ -504,6 +510,10 @@ impl Handler for CatalogNode {
                     is_present,
                     is_verified: context.bucket.is_shared(),
                 })
+            }
+            method::GET_RELEASE => {
+                self.state.decode_member_request::<()>(&body)?;
+                encode_message(&Release::get_current())
             }
             method::GET_STATUS => encode_message(&Box::pin(self.state.get_status()).await),
             method::FORCE_ADMISSION | method::FORCE_TRUSTED_ADMISSION => {

@@ -9,6 +9,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesOrdered};
 use pennon_core::{
     ApiKeyHash, CommitRequest, RequestDigest, Result, TableId, TableName, Version, error,
+    stored_format::FormatVersion,
 };
 use pennon_proto::catalog::Command;
 use pennon_raft::{Proposal, Term};
@@ -46,6 +47,8 @@ pub(crate) enum Request {
         Option<PreparedCommit>,
     ),
     Record(Record),
+    /// Logs an entry of this build's format version.
+    FinalizeUpgrade,
 }
 
 type Reply = oneshot::Sender<Result<Output>>;
@@ -94,6 +97,8 @@ struct Pipeline {
     term: Term,
     backlog: Arc<ArchiveBacklog>,
     speculation: Speculation,
+    /// That of the entries from now on.
+    cluster_version: FormatVersion,
     encoder: EntryEncoder,
     open_batch: Batch,
     proposals: FuturesOrdered<Proposal<Vec<Result<Output>>>>,
@@ -119,8 +124,10 @@ impl Pipeline {
         // The lock is held for lookups only, so that applying and resolving run in parallel.
         let state = self.context.replica.state.lock();
         let (mut records, mut commits) = (Vec::new(), Vec::new());
+        let mut finalization_replies = Vec::new();
         for (request, reply) in requests {
             match request {
+                Request::FinalizeUpgrade => finalization_replies.push((reply, Ok(Output::Done))),
                 Request::Record(record) => records.push((record, reply)),
                 Request::Commit(requests, digest, table_name, key_hash, prepared) => {
                     let lookup = state.look_up_commit(
@@ -182,6 +189,14 @@ impl Pipeline {
             self.add_record(&record, None, Some(reply));
         }
         self.propose_open_batch();
+        if !finalization_replies.is_empty() {
+            self.cluster_version = FormatVersion::CURRENT;
+            self.encoder = EntryEncoder::new(self.cluster_version);
+            self.open_batch.decided_replies = finalization_replies;
+            self.propose_open_batch();
+            // Later requests are resolved against the migrated state.
+            self.is_speculation_void = true;
+        }
     }
 
     fn build_tick(&self, state: &CatalogState) -> Option<Tick> {
@@ -232,7 +247,8 @@ impl Pipeline {
         metrics::counter!("pennon_catalog_entries_total").increment(1);
         metrics::counter!("pennon_catalog_records_total")
             .increment(self.open_batch.records.len() as u64);
-        let entry = std::mem::replace(&mut self.encoder, EntryEncoder::new()).finish();
+        let entry =
+            std::mem::replace(&mut self.encoder, EntryEncoder::new(self.cluster_version)).finish();
         self.proposals.push_back(self.context.raft.propose(self.term, entry));
         self.proposed_batches.push_back(std::mem::take(&mut self.open_batch));
     }
@@ -272,12 +288,19 @@ impl SequencerTask {
     ) -> Result<()> {
         let clock = &context.catalog_clock;
         clock.wait_for_confirmation().await;
+        let is_new_cluster = context.replica.state.lock().created_at_ms == 0;
+        let cluster_version = if is_new_cluster {
+            FormatVersion::CURRENT
+        } else {
+            context.replica.get_cluster_version()
+        };
         let mut pipeline = Pipeline {
             context: context.clone(),
             term,
             backlog,
             speculation: Speculation::default(),
-            encoder: EntryEncoder::new(),
+            cluster_version,
+            encoder: EntryEncoder::new(cluster_version),
             open_batch: Batch::default(),
             proposals: FuturesOrdered::new(),
             proposed_batches: VecDeque::new(),

@@ -68,6 +68,22 @@ impl Client {
         Ok(answers.into_iter().flatten().flatten().collect())
     }
 
+    /// Takes a second. A node that does not answer has `None`. It needs an administrator of the cluster.
+    pub async fn measure_activity(
+        &self,
+    ) -> Result<Vec<(NodeId, Option<pennon_proto::admin::NodeActivity>)>> {
+        // The refusal of a key would otherwise look like silent nodes.
+        if let Err(error) = self.get_catalog_status().await
+            && !error.kind.is_transient()
+        {
+            return Err(error);
+        }
+        let mut node_ids: Vec<NodeId> = self.router.nodes.load().keys().copied().collect();
+        node_ids.sort_unstable();
+        let answers = self.query_nodes(&node_ids, AdminRequest::MeasureActivity).await?;
+        Ok(node_ids.into_iter().zip(answers).collect())
+    }
+
     /// The answer of each of `node_ids`, or `None` if it gives none.
     pub(crate) async fn query_nodes<T: DeserializeOwned>(
         &self,

@@ -1,7 +1,7 @@
 //! The versions of the catalog's stored formats: log entries, snapshots and archive blocks.
 //!
 //! From version 6 on, all have the tagged [`crate::encoding`], and the version of a log entry selects
-//! the rules that apply it.
+//! the rules that apply it. That is the cluster version, which only `pennon upgrade finalize` raises.
 
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,10 @@ pub enum FormatVersion {
 }
 
 impl FormatVersion {
+    /// The newest version of this build.
     pub const CURRENT: Self = Self::V6;
+    /// The oldest version that this build writes.
+    pub const OLDEST_WRITABLE: Self = Self::V6;
 
     /// `subject` names the versioned value in the error.
     pub fn parse_version(subject: &str, number: u8) -> Result<Self> {

@@ -60,6 +60,8 @@ pub enum AdminRequest {
     ListIndexes(TableId),
     /// See its variants.
     Indexing(crate::indexing::IndexingRequest),
+    /// [`NodeActivity`], over the next second.
+    MeasureActivity,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,4 +87,41 @@ pub struct JobFailure {
 pub struct DroppedIndex {
     pub table: String,
     pub index: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActivityRates {
+    pub fetches_per_s: u64,
+    /// Fetches with a row in neither tier, refused ones included.
+    pub misses_per_s: u64,
+    pub commits_per_s: u64,
+}
+
+impl ActivityRates {
+    /// In fetches. A miss or a commit takes roughly the CPU time of 20.
+    pub fn estimate_cost(&self) -> u64 {
+        self.fetches_per_s + 20 * (self.misses_per_s + self.commits_per_s)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableActivity {
+    pub id: TableId,
+    pub name: String,
+    pub rates: ActivityRates,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeActivity {
+    pub fetches_per_s: u64,
+    pub misses_per_s: u64,
+    /// Of the disk tier, or of RAM if there is none.
+    pub cached_bytes: u64,
+    pub capacity_bytes: u64,
+    /// The busiest first.
+    pub tables: Vec<TableActivity>,
+}
+
+impl NodeActivity {
+    pub const MAX_TABLE_COUNT: usize = 1000;
 }

@@ -6,6 +6,7 @@ mod command;
 mod feed;
 mod identity;
 mod new_names;
+mod release;
 mod shared_rounds;
 mod time_estimate;
 
@@ -20,6 +21,7 @@ use pennon_core::{
     CacheNodeInfo, CommitRequest, Delta, Error, HistoryPart, KeyList, NodeId, RequestDigest, RowId,
     TableDefinition, TableId, TableName, TableState, TransactionId, Version,
 };
+pub use release::Release;
 use serde::{Deserialize, Serialize};
 pub use shared_rounds::{RoundLane, SharedRounds};
 pub use time_estimate::TimeEstimate;
@@ -69,6 +71,8 @@ pub mod method {
     /// The request of `GET_CONTACTS` and the id of a voter, to `()`. If the node is elected next, it
     /// passes the role to that voter.
     pub const PREPARE_RELAY: u8 = 165;
+    /// The request of `GET_CONTACTS`, to the node's `Release`.
+    pub const GET_RELEASE: u8 = 190;
 }
 
 /// Returns the Unix time in milliseconds. The simulation injects its own.
@@ -117,6 +121,8 @@ pub struct HeartbeatReply {
     /// Every member that the client knows may be replaced during one session.
     pub member_addresses: Vec<String>,
     pub transaction_lifetime_s: u64,
+    #[serde(default)]
+    pub cluster_version: u8,
 }
 
 /// An operation of this size is sent alone, and may wait for the archive for [`MAX_ARCHIVE_WAIT`].
@@ -410,6 +416,8 @@ pub struct Heartbeat {
     pub timestamp_ms: u64,
     /// Present when it has changed, and in the first heartbeat of a session.
     pub report: Option<LoadReport>,
+    #[serde(default)]
+    pub release: Release,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -424,6 +432,9 @@ pub struct CatalogMemberStatus {
     pub waiting_reason: Option<String>,
     pub applied_index: Option<u64>,
     pub zone: Option<String>,
+    /// `None` if the node does not answer.
+    #[serde(default)]
+    pub release: Option<Release>,
 }
 
 /// The catalog as one of its nodes sees it.
@@ -435,6 +446,8 @@ pub struct CatalogStatus {
     pub backlog: Backlog,
     /// The last load report of each cache node. Empty unless the leader answered.
     pub cache_nodes: Vec<CacheNodeUsage>,
+    #[serde(default)]
+    pub cluster_version: u8,
 }
 
 /// Totals over all tables.
@@ -449,10 +462,15 @@ pub struct Backlog {
     pub transaction_count: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CacheNodeUsage {
     pub id: NodeId,
     pub capacity_bytes: u64,
     pub cached_bytes: u64,
     pub fetches_per_s: u64,
+    #[serde(default)]
+    pub release: Release,
+    /// The events of its change feed that it has not applied. `None` without a session.
+    #[serde(default)]
+    pub lag_event_count: Option<u64>,
 }

@@ -32,8 +32,15 @@ pub struct CacheConfig {
     /// The `host:port` of each catalog node.
     pub catalog_addresses: Vec<String>,
     pub cluster_secret: String,
+    /// Is accepted too, during a rotation.
+    pub secondary_cluster_secret: Option<String>,
+    /// Signs the file names in manifests, which must not change in a rotation. The default is
+    /// `cluster_secret`.
+    pub file_name_secret: Option<String>,
     /// An API key with the admin permission on the root namespace.
     pub root_api_key: String,
+    /// Is accepted too, during a rotation.
+    pub secondary_root_api_key: Option<String>,
     /// The budget of the whole process: pages, indexes, histories and buffers.
     pub memory_bytes: u64,
     /// The size of the disk tier. 0 turns it off.
@@ -89,7 +96,10 @@ impl Default for CacheConfig {
             advertised_rpc_address: None,
             catalog_addresses: Vec::new(),
             cluster_secret: String::new(),
+            secondary_cluster_secret: None,
+            file_name_secret: None,
             root_api_key: String::new(),
+            secondary_root_api_key: None,
             memory_bytes: 1 << 30,
             disk_bytes: 0,
             upload_spool_bytes: 16 << 30,
@@ -114,7 +124,26 @@ impl Default for CacheConfig {
     }
 }
 
+/// An empty value counts as absent, so that a template can leave it out.
+fn list_secrets(primary: &str, secondary: &Option<String>) -> Vec<String> {
+    [primary.to_owned()].into_iter().chain(secondary.clone().filter(|it| !it.is_empty())).collect()
+}
+
 impl CacheConfig {
+    /// The primary one first.
+    pub(crate) fn list_cluster_secrets(&self) -> Vec<String> {
+        list_secrets(&self.cluster_secret, &self.secondary_cluster_secret)
+    }
+
+    /// The primary one first.
+    pub(crate) fn list_root_api_keys(&self) -> Vec<String> {
+        list_secrets(&self.root_api_key, &self.secondary_root_api_key)
+    }
+
+    pub(crate) fn get_file_name_secret(&self) -> &str {
+        self.file_name_secret.as_deref().filter(|it| !it.is_empty()).unwrap_or(&self.cluster_secret)
+    }
+
     pub fn validate(&self) -> Result<()> {
         ensure!(self.node_id != NodeId(0), InvalidInput, "node_id must be set, and not to 0");
         ensure!(!self.catalog_addresses.is_empty(), InvalidInput, "catalog_addresses is empty");
@@ -127,6 +156,12 @@ impl CacheConfig {
             self.search_memory_share
         );
         ensure!(!self.cluster_secret.is_empty(), InvalidInput, "cluster_secret is empty");
+        ensure!(
+            self.list_cluster_secrets().len() == 1
+                || self.file_name_secret.as_ref().is_some_and(|secret| !secret.is_empty()),
+            InvalidInput,
+            "secondary_cluster_secret needs file_name_secret: set it to the present cluster_secret, and keep it after the rotation"
+        );
         pennon_core::names::check_zone(self.zone.as_deref())?;
         ensure!(!self.root_api_key.is_empty(), InvalidInput, "root_api_key is empty");
         ensure!(

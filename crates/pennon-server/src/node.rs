@@ -250,7 +250,7 @@ impl Node {
         );
         let feed = feed_receiver.attach_registry(tables.clone());
         let services = Arc::new(Services {
-            authorizer: Authorizer::new(cluster.clone(), config.root_api_key.clone()),
+            authorizer: Authorizer::new(cluster.clone(), config.list_root_api_keys()),
             readiness: Default::default(),
             config,
             runtime,

@@ -122,7 +122,7 @@ pub(super) async fn perform_client_handshake(
 pub(super) async fn perform_server_handshake<H: Handler>(
     stream: &mut impl Stream,
     handler: &H,
-    cluster_secret: &str,
+    cluster_secrets: &[String],
 ) -> Result<H::ConnectionState> {
     let authenticate = async {
         let (newest_version, hello) = read_versioned_message(stream).await?;
@@ -131,7 +131,7 @@ pub(super) async fn perform_server_handshake<H: Handler>(
             Hello::Node { id, .. } => format!("node {id}"),
         };
         let protocol_version = choose_version(PROTOCOL_VERSIONS, newest_version, &subject)?;
-        let (identity, proof) = identify_remote(stream, hello, cluster_secret).await?;
+        let (identity, proof) = identify_remote(stream, hello, cluster_secrets).await?;
         Ok((handler.authenticate(identity).await?, Welcome { protocol_version, proof }))
     };
     match authenticate.await {
@@ -175,7 +175,7 @@ fn choose_version(
 async fn identify_remote(
     stream: &mut impl Stream,
     hello: Hello,
-    cluster_secret: &str,
+    cluster_secrets: &[String],
 ) -> Result<(RemoteIdentity, Option<Proof>)> {
     let (id, nonce) = match hello {
         Hello::ApiKey(api_key) => return Ok((RemoteIdentity::ApiKey(api_key), None)),
@@ -183,10 +183,13 @@ async fn identify_remote(
     };
     let server_nonce: Nonce = rand::random();
     write_message(stream, &Reply::Ok(server_nonce)).await?;
-    let [expected_proof, server_proof] = compute_proofs(cluster_secret, id, nonce, server_nonce);
+    let proof = read_message::<Proof>(stream).await?;
+    let mut proofs = cluster_secrets.iter().map(|it| compute_proofs(it, id, nonce, server_nonce));
     // A comparison of `blake3::Hash` takes constant time.
-    let is_valid = expected_proof == read_message::<Proof>(stream).await?;
-    ensure!(is_valid, Unauthenticated, "node {id} does not hold the same cluster_secret");
+    let Some([_, server_proof]) = proofs.find(|[expected_proof, _]| *expected_proof == proof)
+    else {
+        return Err(error!(Unauthenticated, "node {id} does not hold the same cluster_secret"));
+    };
     Ok((RemoteIdentity::Node(id), Some(server_proof.into())))
 }
 

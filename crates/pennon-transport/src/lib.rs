@@ -32,6 +32,7 @@ mod supervision;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod tls_reload;
 
 pub use body::{Body, decode_message, encode_message};
 pub use channel::Channel;

@@ -95,7 +95,8 @@ pub fn run_detached<T: Send + 'static>(
 
 #[derive(Clone)]
 pub struct ServerOptions {
-    pub cluster_secret: String,
+    /// A node may prove that it holds any of them.
+    pub cluster_secrets: Vec<String>,
     /// Used by [`serve`] only.
     pub tls: Option<TlsAcceptor>,
     /// Used by [`serve`] only.
@@ -114,7 +115,7 @@ pub struct ServerOptions {
 impl ServerOptions {
     pub fn new(cluster_secret: impl Into<String>, tls: Option<&TlsConfig>) -> Result<Self> {
         Ok(Self {
-            cluster_secret: cluster_secret.into(),
+            cluster_secrets: vec![cluster_secret.into()],
             tls: tls.map(TlsConfig::build_server_config).transpose()?.map(Into::into),
             max_connection_count: 65_536,
             max_request_bytes: 256 << 20,
@@ -361,9 +362,9 @@ async fn serve_stream<H: Handler>(
     options: &ServerOptions,
     shutdown: &Shutdown,
 ) -> Result<()> {
-    let secret = &options.cluster_secret;
+    let secrets = &options.cluster_secrets;
     let state =
-        run_handshake(|| perform_server_handshake(&mut stream, handler, secret), shutdown).await?;
+        run_handshake(|| perform_server_handshake(&mut stream, handler, secrets), shutdown).await?;
     let state = state_slot.get_or_init(|| state);
     let handle = |method, body| handler.handle(state, method, body);
     answer_requests(stream, handle, options, shutdown)

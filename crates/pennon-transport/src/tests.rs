@@ -331,7 +331,8 @@ proptest! {
         let hello = [b"PNON\x01\x00", &[message.len() as u8, 0][..], &message].concat();
         let mut stream = tokio::io::join(hello.as_slice(), Vec::new());
         let handler = build_handler();
-        let handshake = handshake::perform_server_handshake(&mut stream, &*handler, "secret");
+        let secrets = ["secret".to_owned()];
+        let handshake = handshake::perform_server_handshake(&mut stream, &*handler, &secrets);
         prop_assert_eq!(handshake.now_or_never().unwrap().is_ok(), message == b"\x00\x03key");
     }
 }

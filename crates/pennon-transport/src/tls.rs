@@ -9,14 +9,18 @@ use std::{
 use pennon_core::{Error, Result, ensure, error};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
+    client::WebPkiServerVerifier,
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{
         CertificateDer, PrivateKeyDer,
         pem::{self, PemObject},
     },
+    sign::CertifiedKey,
 };
 use rustls_platform_verifier::BuilderVerifierExt;
 use serde::{Deserialize, Serialize};
+
+use crate::tls_reload::Reloading;
 
 /// Paths of PEM files. A listener needs the certificate and its key; a client needs neither.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +35,16 @@ pub struct TlsConfig {
 
 impl TlsConfig {
     pub fn build_server_config(&self) -> Result<Arc<ServerConfig>> {
+        let config = self.clone();
+        let resolver = Reloading::new(move || config.load_certified_key())?;
+        let builder = ServerConfig::builder_with_provider(build_provider())
+            .with_safe_default_protocol_versions()
+            .map_err(convert_tls_error)?;
+        Ok(Arc::new(builder.with_no_client_auth().with_cert_resolver(resolver)))
+    }
+
+    /// Fails if the key is not the certificate's.
+    fn load_certified_key(&self) -> Result<Arc<CertifiedKey>> {
         let (Some(certificate_file), Some(key_file)) =
             (&self.certificate_file, &self.private_key_file)
         else {
@@ -43,9 +57,7 @@ impl TlsConfig {
             .and_then(|text| PrivateKeyDer::from_pem_slice(&text))
             .map_err(|cause| convert_pem_error("tls.private_key_file", cause))?;
         let certificates = read_certificates("tls.certificate_file", certificate_file)?;
-        ServerConfig::builder_with_provider(build_provider())
-            .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
+        CertifiedKey::from_der(certificates, key, &build_provider())
             .map(Arc::new)
             .map_err(convert_tls_error)
     }
@@ -57,15 +69,23 @@ impl TlsConfig {
         let builder = match &self.ca_file {
             None => builder.with_platform_verifier().map_err(convert_tls_error)?,
             Some(ca_file) => {
-                let mut roots = RootCertStore::empty();
-                for certificate in read_certificates("ca_file", ca_file)? {
-                    roots.add(certificate).map_err(convert_tls_error)?;
-                }
-                builder.with_root_certificates(roots)
+                let ca_file = ca_file.clone();
+                let verifier = Reloading::new(move || load_verifier(&ca_file))?;
+                builder.dangerous().with_custom_certificate_verifier(verifier)
             }
         };
         Ok(Arc::new(builder.with_no_client_auth()))
     }
+}
+
+fn load_verifier(ca_file: &Path) -> Result<Arc<WebPkiServerVerifier>> {
+    let mut roots = RootCertStore::empty();
+    for certificate in read_certificates("ca_file", ca_file)? {
+        roots.add(certificate).map_err(convert_tls_error)?;
+    }
+    WebPkiServerVerifier::builder_with_provider(roots.into(), build_provider())
+        .build()
+        .map_err(|cause| error!(InvalidInput, "invalid ca_file: {cause}"))
 }
 
 /// Refuses a listener that other machines would reach in clear text. `key` names its setting.

@@ -65,10 +65,10 @@ pub(crate) fn parse_object_id(key: &str) -> Option<u64> {
     key.strip_prefix(ARCHIVE_PREFIX)?.parse().ok()
 }
 
-pub(crate) fn encode_block(value: &impl Serialize) -> Bytes {
+pub(crate) fn encode_block(version: FormatVersion, value: &impl Serialize) -> Bytes {
     let mut block = vec![0; HEADER_BYTES];
     append_value(&mut block, value).expect("an archive block is serializable");
-    write_header(FormatVersion::CURRENT, block)
+    write_header(version, block)
 }
 
 /// A block of format version 1, which every release reads. The type of `value` can never change.
@@ -130,8 +130,11 @@ mod tests {
     const FORMAT_VERSION: u8 = FormatVersion::CURRENT as u8;
 
     fn build_block() -> Vec<u8> {
-        encode_block(&Checkpoint { state: TableState::new_uncommitted(TableId(7)), delta: None })
-            .into()
+        encode_block(
+            FormatVersion::CURRENT,
+            &Checkpoint { state: TableState::new_uncommitted(TableId(7)), delta: None },
+        )
+        .into()
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use pennon_core::{CacheNodeInfo, NodeId, PageRatios, Result, RowId, TableId, ensure, error};
-use pennon_proto::catalog::{CacheNodeUsage, Heartbeat, LoadReport, MetadataChange};
+use pennon_proto::catalog::{CacheNodeUsage, Heartbeat, LoadReport, MetadataChange, Release};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
@@ -69,6 +69,7 @@ struct NodeReport {
     connection: Option<Weak<()>>,
     received_at: Instant,
     load: Arc<LoadReport>,
+    release: Release,
 }
 
 #[derive(Default)]
@@ -118,7 +119,7 @@ impl NodeMonitor {
 
     /// Fails while another process has the node id.
     pub fn record_heartbeat(&self, heartbeat: Heartbeat) -> Result<()> {
-        let Heartbeat { node: info, incarnation, report, .. } = heartbeat;
+        let Heartbeat { node: info, incarnation, report, release, .. } = heartbeat;
         let mut reports = self.reports.lock();
         if let Some(holder) = reports.get(&info.id).filter(|it| it.incarnation != incarnation) {
             let is_restart = holder.info.rpc_address == info.rpc_address;
@@ -142,7 +143,15 @@ impl NodeMonitor {
         let received_at = Instant::now();
         reports.insert(
             info.id,
-            NodeReport { info, incarnation, heartbeat_count, connection, received_at, load },
+            NodeReport {
+                info,
+                incarnation,
+                heartbeat_count,
+                connection,
+                received_at,
+                load,
+                release,
+            },
         );
         Ok(())
     }
@@ -151,8 +160,14 @@ impl NodeMonitor {
         self.reports.lock().get(&node_id).is_some_and(|it| it.load.is_cut_off_from_store)
     }
 
-    pub fn list_usage(&self) -> Vec<CacheNodeUsage> {
+    pub fn find_release(&self, node_id: NodeId) -> Option<Release> {
+        self.reports.lock().get(&node_id).map(|report| report.release.clone())
+    }
+
+    pub fn list_usage(&self, lags: &BTreeMap<NodeId, u64>) -> Vec<CacheNodeUsage> {
         let build_usage = |report: &NodeReport| CacheNodeUsage {
+            release: report.release.clone(),
+            lag_event_count: lags.get(&report.info.id).copied(),
             id: report.info.id,
             capacity_bytes: report.load.capacity_bytes,
             cached_bytes: report.load.unlisted_bytes

@@ -23,7 +23,10 @@ pub(crate) fn needs_recovery(context: &Context) -> bool {
 pub(crate) async fn take_incarnation(leader: &LeaderHandle, previous_number: u64) -> Result<u64> {
     let context = &leader.context;
     // The random number tells this call's PUT from that of a lost log of the same cluster.
-    let claim = encode_block(&(context.get_cluster_id()?, rand::random::<u64>()));
+    let claim = encode_block(
+        context.replica.get_cluster_version(),
+        &(context.get_cluster_id()?, rand::random::<u64>()),
+    );
     let mut number = previous_number;
     loop {
         number += 1;

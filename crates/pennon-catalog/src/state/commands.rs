@@ -216,6 +216,7 @@ impl CatalogState {
             Command::AddVoter { .. }
             | Command::RemoveVoter { .. }
             | Command::Archive
+            | Command::FinalizeUpgrade
             | Command::Restore => {
                 return Err(error!(Internal, "the leader runs this command outside the log"));
             }

@@ -54,6 +54,12 @@ impl CatalogState {
         }
     }
 
+    /// The version in which the node writes. A record, a field or a rule that a later version adds
+    /// may be used only once this has reached that version.
+    pub fn get_cluster_version(&self) -> FormatVersion {
+        self.log_format_version.max(FormatVersion::OLDEST_WRITABLE)
+    }
+
     fn migrate_from_version_3(&mut self) {
         // After a forced admission, the chain of archive objects may name a deleted one.
         self.archive.needs_directory = true;

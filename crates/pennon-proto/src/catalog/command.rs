@@ -198,6 +198,8 @@ pub enum Command {
         table_id: TableId,
         ttl: Option<RowTtl>,
     },
+    /// Raises the cluster version to that of the release that every node runs.
+    FinalizeUpgrade,
 }
 
 /// What a cache node adds to a command. None of it tells a request from its repeat but `alias`.

@@ -8,12 +8,13 @@ use pennon_proto::catalog::CommandOptions;
 use pennon_transport::{Body, encode_message};
 
 use super::{
-    Services,
+    Services, activity,
     auth::{self, Principal},
     indexing,
     repeats::{authorize_repeat, confirm_refusal},
 };
 use crate::{
+    cluster::audit,
     jobs::placement::{MAX_STORE_LATENCY, probe_store},
     pages::Schemas,
 };
@@ -89,6 +90,11 @@ pub(crate) async fn answer_request(
         AdminRequest::Indexing(request) => {
             Box::pin(indexing::answer_indexer(services, principal, request)).await
         }
+        AdminRequest::MeasureActivity => {
+            check_cluster_admin()?;
+            let measure = activity::measure_activity(services.clone());
+            encode_message(&services.runtime.background.run(measure).await?)
+        }
         AdminRequest::ListJobFailures => encode_message(&list_job_failures(services, principal)),
         AdminRequest::ListDroppedIndices => {
             let (indices, metadata) =
@@ -137,7 +143,16 @@ pub(crate) async fn answer_request(
             let member =
                 member.ok_or_else(|| error!(NotFound, "catalog node {node_id} does not exist"))?;
             let trusts_disks = matches!(request, AdminRequest::ForceTrustedAdmission(_));
-            encode_message(&catalog.force_admission(&member.address, trusts_disks).await?)
+            let result = catalog.force_admission(&member.address, trusts_disks).await;
+            let (key_hash, subject) = (principal.get_catalog_key_hash(), format!("node {node_id}"));
+            audit::log_change(
+                &catalog.get_metadata(),
+                key_hash,
+                "force_admission",
+                &subject,
+                &result,
+            );
+            encode_message(&result?)
         }
     }
 }

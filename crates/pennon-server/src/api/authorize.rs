@@ -9,16 +9,17 @@ use pennon_core::{
 use pennon_proto::catalog::{Command, CommandOptions, CommandResult, LeaseKind};
 
 use super::auth::{API_KEY_PREFIX, Principal};
-use crate::cluster::{ClusterView, build_not_found_error};
+use crate::cluster::{ClusterView, audit, build_not_found_error};
 
 pub struct Authorizer {
     cluster: Arc<ClusterView>,
-    root_api_key: String,
+    /// The primary one first.
+    root_api_keys: Vec<String>,
 }
 
 impl Authorizer {
-    pub fn new(cluster: Arc<ClusterView>, root_api_key: String) -> Self {
-        Self { cluster, root_api_key }
+    pub fn new(cluster: Arc<ClusterView>, root_api_keys: Vec<String>) -> Self {
+        Self { cluster, root_api_keys }
     }
 
     pub async fn authenticate(&self, api_key: &str) -> Result<Principal> {
@@ -36,7 +37,7 @@ impl Authorizer {
 
     /// See [`Principal::new`].
     pub fn create_principal(&self, api_key: &str) -> Principal {
-        Principal::new(api_key, &self.root_api_key)
+        Principal::new(api_key, &self.root_api_keys)
     }
 
     /// Every request passes this check, so a node that is cut off from the catalog stops honoring
@@ -146,7 +147,13 @@ impl Authorizer {
             return Err(error);
         }
         options.api_key_hash = principal.get_catalog_key_hash();
-        let result = catalog.execute_with_options(transaction_id, command, options).await?;
+        let (key_hash, change) =
+            (options.api_key_hash, audit::describe_command(&metadata, &command));
+        let result = catalog.execute_with_options(transaction_id, command, options).await;
+        if let Some((action, subject)) = change {
+            audit::log_change(&metadata, key_hash, action, &subject, &result);
+        }
+        let result = result?;
         if let CommandResult::Table(info) = &result {
             let namespace = &info.name.namespace;
             is_table_denied |=

@@ -63,8 +63,14 @@ pub(super) async fn authorize_index_change(
     request: Option<IndexRequest>,
 ) -> Result<()> {
     services.cluster.catalog.pass_read_barrier().await?;
-    services.authorizer.authorize_table(principal, table_id, Permission::Write).await?;
-    change_index(&services.committer, table_id, name, request).await
+    let info = services.authorizer.authorize_table(principal, table_id, Permission::Write).await?;
+    let action = if request.is_some() { "create_index" } else { "drop_index" };
+    let (subject, key_hash) =
+        (format!("{name} of {}", info.name), principal.get_catalog_key_hash());
+    let result = change_index(&services.committer, table_id, name, request).await;
+    let metadata = services.cluster.catalog.get_metadata();
+    crate::cluster::audit::log_change(&metadata, key_hash, action, &subject, &result);
+    result
 }
 
 pub(super) async fn list_latest_indexes(

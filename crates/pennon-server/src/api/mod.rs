@@ -1,5 +1,6 @@
 //! The protocols of a cache node. They authorize and translate requests, and hold no other logic.
 
+mod activity;
 mod admin;
 pub mod auth;
 mod authorize;

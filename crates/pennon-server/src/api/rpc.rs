@@ -65,7 +65,8 @@ pub async fn serve(
         max_request_bytes: memory.get_max_bytes(MemoryClass::Message).min(MAX_REQUEST_BYTES),
         memory: Arc::new(TransportMemory(memory)),
         max_connection_count: services.config.max_connection_count,
-        ..ServerOptions::new(&services.cluster.secret, services.config.tls.as_ref())?
+        cluster_secrets: services.config.list_cluster_secrets(),
+        ..ServerOptions::new(&services.config.cluster_secret, services.config.tls.as_ref())?
     };
     let handler = Arc::new(RpcHandler {
         services,

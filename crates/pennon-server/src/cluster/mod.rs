@@ -1,5 +1,6 @@
 //! What a node knows about the rest of the cluster, and its connections to it.
 
+pub(crate) mod audit;
 mod peer_link;
 pub mod peers;
 mod verification;

@@ -24,7 +24,7 @@ pub struct ClusterView {
     pub info: CacheNodeInfo,
     pub catalog: CatalogClient,
     pub peers: Peers,
-    pub(crate) secret: String,
+    file_name_secret: String,
     /// When each peer last reported that it is cut off from the store.
     store_losses: Mutex<BTreeMap<NodeId, Instant>>,
 }
@@ -36,8 +36,9 @@ impl ClusterView {
         catalog: CatalogClient,
     ) -> Result<Arc<Self>> {
         let peers = Peers::new(config, catalog.clone())?;
-        let (secret, store_losses) = (config.cluster_secret.clone(), Mutex::default());
-        Ok(Arc::new(Self { info, catalog, peers, secret, store_losses }))
+        let (file_name_secret, store_losses) =
+            (config.get_file_name_secret().to_owned(), Mutex::default());
+        Ok(Arc::new(Self { info, catalog, peers, file_name_secret, store_losses }))
     }
 
     /// Linearizable: it passes a read barrier.
@@ -149,7 +150,8 @@ impl ClusterView {
 
     pub fn create_file_namer(&self, table_id: TableId) -> FileNamer {
         let epoch = self.catalog.read_metadata(|it| it.name_epochs.get(&table_id).copied());
-        FileNamer::new(&self.secret, table_id).with_name_epoch(epoch.unwrap_or_default().number)
+        FileNamer::new(&self.file_name_secret, table_id)
+            .with_name_epoch(epoch.unwrap_or_default().number)
     }
 }
 

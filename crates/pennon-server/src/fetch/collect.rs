@@ -92,6 +92,7 @@ pub async fn collect_reply(
             return Ok(unit);
         }
         metrics::counter!("pennon_fetch_misses_total").increment(1);
+        table.miss_count.fetch_add(1, Relaxed);
         if !permit.is_admitted && !fetcher.can_admit_loads(missing_row_count) {
             return Err(permit.refuse_miss(LOAD_REFUSAL));
         }

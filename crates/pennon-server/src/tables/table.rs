@@ -63,6 +63,8 @@ pub struct Table {
     fetch_samples: OnceLock<Box<[AtomicU64; FETCH_SAMPLE_COUNT]>>,
     /// Fetches refused for lack of CPU time since the last load report.
     pub(crate) refused_fetch_count: AtomicU64,
+    /// The fetches with a row in neither tier.
+    pub(crate) miss_count: AtomicU64,
     /// The lowest version that a read has pinned since [`Self::take_pin_age`], below the head.
     pub(super) lowest_pin: AtomicU64,
     /// Whether this node is a replica, and has copied what its peers had cached.
@@ -104,6 +106,7 @@ impl Table {
             fetch_count: AtomicU64::new(0),
             fetch_samples: OnceLock::new(),
             refused_fetch_count: AtomicU64::new(0),
+            miss_count: AtomicU64::new(0),
             lowest_pin: AtomicU64::new(u64::MAX),
             is_warm: AtomicBool::new(false),
             closing_error: OnceLock::new(),

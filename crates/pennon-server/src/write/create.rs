@@ -148,6 +148,17 @@ async fn create_table_from_input(
     result.map_err(convert_not_found_error)?;
     let command = Command::PublishTable { table_id, is_overwrite, expected_table_id };
     let result = execute_step(transaction_id.get_publishing_id(), command).await;
+    if is_overwrite {
+        let (metadata, key_hash) =
+            (catalog.get_metadata(), transaction.get_caller().get_key_hash());
+        crate::cluster::audit::log_change(
+            &metadata,
+            key_hash,
+            "overwrite_table",
+            &name.to_string(),
+            &result,
+        );
+    }
     let info = result.map_err(convert_not_found_error)?;
     (writer.fence_new_table)(table_id).await;
     let placement = catalog.read_metadata(|metadata| metadata.placements.get(&table_id).cloned());

@@ -7,9 +7,9 @@ use pennon_client::fetch_cluster_status;
 use pennon_core::NodeId;
 use pennon_proto::{
     admin::JobFailure,
-    catalog::{Command, CommandResult, RENAMED_KEY_SUFFIX},
+    catalog::{CatalogStatus, Command, CommandResult, RENAMED_KEY_SUFFIX},
 };
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{
     Target,
@@ -17,6 +17,7 @@ use super::{
     zones::list_zone_losses,
 };
 
+const DETAIL_COLUMNS: [&str; 4] = ["release", "lag", "fetches_per_s", "cache_percent"];
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
@@ -48,10 +49,12 @@ pub async fn print_status(target: &Target) -> Result<()> {
     let status = fetch_cluster_status(&target.url, &target.build_options()?).await?;
     // A node that has not reached the catalog accepts only the root key on its other port.
     let (mut failures, mut dropped_indices) = (Vec::new(), Vec::new());
-    let mut placements = None;
+    let (mut placements, mut catalog) = (None, None);
     if let Ok(client) = target.connect().await {
         failures = client.list_job_failures().await.unwrap_or_default();
         if status.leader_id.is_some() {
+            // Only an administrator of the cluster gets it.
+            catalog = client.get_catalog_status().await.ok();
             dropped_indices = client.list_dropped_indices().await.unwrap_or_default();
             if status.cache_nodes.iter().any(|node| node.zone.is_some()) {
                 let tables = client.list_tables(Vec::new()).await.ok();
@@ -62,11 +65,35 @@ pub async fn print_status(target: &Target) -> Result<()> {
     let zone_losses = list_zone_losses(&status, placements.as_deref());
     if target.json {
         let mut report = json!(status);
+        for role in ["catalog_nodes", "cache_nodes"] {
+            for node in report[role].as_array_mut().into_iter().flatten() {
+                let node_id = serde_json::from_value(node["id"].clone())?;
+                let details = describe_node(catalog.as_ref(), node_id);
+                DETAIL_COLUMNS.into_iter().zip(details).for_each(|(key, value)| node[key] = value);
+            }
+        }
         report["job_failures"] = json!(failures);
         report["dropped_indices"] = json!(dropped_indices);
         report["zone_losses"] = json!(zone_losses);
         return print_json(&report);
     }
+    let build_row =
+        |id, role: &str, state: &str, address: &str, url: Option<&str>, zone: &Option<String>| {
+            let [release, lag, fetches_per_s, cache_percent] = describe_node(catalog.as_ref(), id);
+            [
+                json!(id),
+                json!(role),
+                json!(state),
+                json!(address),
+                json!(url),
+                json!(zone),
+                release,
+                lag,
+                fetches_per_s,
+                cache_percent,
+            ]
+        };
+    let [release, lag, fetches_per_s, cache_percent] = DETAIL_COLUMNS;
     let catalog_rows = status.catalog_nodes.iter().map(|node| {
         let state = match (status.leader_id == Some(node.id), node.is_readmitted, node.is_voter) {
             (true, ..) => "leader",
@@ -75,14 +102,7 @@ pub async fn print_status(target: &Target) -> Result<()> {
             (_, _, true) => "follower",
             (_, _, false) => "learner",
         };
-        [
-            json!(node.id),
-            json!("catalog"),
-            json!(state),
-            json!(node.rpc_address),
-            json!(null),
-            json!(node.zone),
-        ]
+        build_row(node.id, "catalog", state, &node.rpc_address, None, &node.zone)
     });
     let cache_rows = status.cache_nodes.iter().map(|node| {
         let state = match (node.is_reachable, node.is_draining) {
@@ -90,18 +110,22 @@ pub async fn print_status(target: &Target) -> Result<()> {
             (_, true) => "draining",
             (_, false) => "serving",
         };
-        [
-            json!(node.id),
-            json!("cache"),
-            json!(state),
-            json!(node.rpc_address),
-            json!(node.url),
-            json!(node.zone),
-        ]
+        build_row(node.id, "cache", state, &node.rpc_address, Some(&node.url), &node.zone)
     });
     print_rows(
         target,
-        ["id", "role", "state", "rpc_address", "url", "zone"],
+        [
+            "id",
+            "role",
+            "state",
+            "rpc_address",
+            "url",
+            "zone",
+            release,
+            lag,
+            fetches_per_s,
+            cache_percent,
+        ],
         catalog_rows.chain(cache_rows),
     )?;
     if !zone_losses.is_empty() {
@@ -144,6 +168,32 @@ pub async fn print_status(target: &Target) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// The values of `DETAIL_COLUMNS`. The lag of a catalog node is in log entries, and that of a cache
+/// node in events of the change feed.
+fn describe_node(catalog: Option<&CatalogStatus>, node_id: NodeId) -> [Value; 4] {
+    let Some(catalog) = catalog else { return Default::default() };
+    if let Some(member) = catalog.members.iter().find(|member| member.id == node_id) {
+        let newest_index = catalog.members.iter().filter_map(|member| member.applied_index).max();
+        let lag = newest_index.zip(member.applied_index).map(|(newest, own)| newest - own);
+        return [
+            json!(member.release.as_ref().map(|it| &it.name)),
+            json!(lag),
+            json!(null),
+            json!(null),
+        ];
+    }
+    let usage = catalog.cache_nodes.iter().find(|node| node.id == node_id);
+    usage.map_or_else(Default::default, |node| {
+        let cache_percent = (100 * node.cached_bytes).checked_div(node.capacity_bytes);
+        [
+            json!(node.release.name),
+            json!(node.lag_event_count),
+            json!(node.fetches_per_s),
+            json!(cache_percent),
+        ]
+    })
 }
 
 pub async fn change_membership(target: &Target, command: MembershipCommand) -> Result<()> {

@@ -4,6 +4,8 @@ mod cluster;
 mod keys;
 mod output;
 mod tables;
+mod top;
+mod upgrade;
 mod zones;
 
 use std::path::PathBuf;
@@ -43,6 +45,15 @@ pub struct Targeted<T: Subcommand> {
 pub enum AdminCommand {
     /// Shows the catalog leader and every node
     Status(Target),
+    /// Shows the busiest tables and the load of each cache node, over one second
+    Top {
+        #[arg(long, default_value_t = 20)]
+        limit: usize,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Shows or ends a rolling upgrade
+    Upgrade(Targeted<upgrade::UpgradeCommand>),
     /// Lists tables
     Tables {
         /// Only those in and below this namespace, with $ between its components
@@ -121,6 +132,10 @@ impl Target {
 pub async fn run_command(command: AdminCommand) -> Result<()> {
     match command {
         AdminCommand::Status(target) => cluster::print_status(&target).await,
+        AdminCommand::Top { limit, target } => top::print_top(&target, limit).await,
+        AdminCommand::Upgrade(Targeted { command, target }) => {
+            upgrade::run_command(&target, command).await
+        }
         AdminCommand::Tables { namespace, target } => {
             tables::print_tables(&target, parse_namespace(&namespace)).await
         }

@@ -15,9 +15,7 @@ pub fn print_rows<const N: usize>(
     rows: impl IntoIterator<Item = [Value; N]>,
 ) -> Result<()> {
     if target.json {
-        let build_object =
-            |row| columns.map(String::from).into_iter().zip(row).collect::<Map<_, _>>();
-        return print_json(&rows.into_iter().map(build_object).collect::<Vec<_>>());
+        return print_json(&build_objects(columns, rows));
     }
     let header = columns.map(str::to_uppercase);
     let lines: Vec<[String; N]> =
@@ -30,6 +28,13 @@ pub fn print_rows<const N: usize>(
             line.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
         print_line(cells.trim_end())
     })
+}
+
+pub fn build_objects<const N: usize>(
+    columns: [&str; N],
+    rows: impl IntoIterator<Item = [Value; N]>,
+) -> Vec<Map<String, Value>> {
+    rows.into_iter().map(|row| columns.map(String::from).into_iter().zip(row).collect()).collect()
 }
 
 pub fn print_json(value: &impl Serialize) -> Result<()> {

@@ -50,6 +50,9 @@ pub(super) fn start_listener(
     let tls = tls.map(TlsConfig::build_server_config).transpose()?.map(TlsAcceptor::from);
     let recorder = Arc::new(NodeRecorder::new());
     metrics::set_global_recorder(recorder.clone()).map_err(|cause| anyhow!("{cause}"))?;
+    let release = pennon_proto::catalog::Release::get_current();
+    metrics::gauge!("pennon_max_cluster_version", "release" => release.name)
+        .set(release.max_cluster_version);
     let authorization_hash = token.map(|token| blake3::hash(format!("Bearer {token}").as_bytes()));
     let router = Router::new()
         .route("/metrics", get(render_metrics))

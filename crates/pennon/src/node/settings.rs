@@ -22,8 +22,15 @@ use serde_json::{Map, Value, json};
 
 use super::{ProcessConfig, Role};
 
-const SECRET_KEYS: [&str; 4] =
-    ["cluster_secret", "root_api_key", "secret_access_key", "metrics_token"];
+const SECRET_KEYS: [&str; 7] = [
+    "cluster_secret",
+    "secondary_cluster_secret",
+    "file_name_secret",
+    "root_api_key",
+    "secondary_root_api_key",
+    "secret_access_key",
+    "metrics_token",
+];
 
 pub struct NodeArguments<R> {
     matches: ArgMatches,

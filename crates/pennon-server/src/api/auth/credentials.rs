@@ -1,7 +1,8 @@
 //! Credentials for the S3 gateway. No node stores them.
 //!
 //! The access key id states the claims in clear. The secret key is a MAC of the claims and of the
-//! API key's hash under the cluster secret, so changing a claim invalidates every signature.
+//! API key's hash under the cluster secret, so changing a claim invalidates every signature. The id
+//! ends in a short hash of the secret key, which tells a node which of two rotating secrets made it.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use pennon_core::{
@@ -11,9 +12,15 @@ use pennon_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{Principal, hash_api_key};
+use crate::CacheConfig;
 
 /// The magic and the format version.
 const ACCESS_KEY_PREFIX: &str = "PENNON1";
+const HINT_SEPARATOR: char = '.';
+
+fn compute_hint(secret_key: &str) -> String {
+    hex::encode(&blake3::hash(secret_key.as_bytes()).as_bytes()[..4])
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayCredentials {
@@ -43,14 +50,37 @@ impl GatewayCredentials {
         postcard::to_stdvec(self).expect("fixed-size claims must encode")
     }
 
-    pub fn format_access_key_id(&self) -> String {
-        format!("{ACCESS_KEY_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(self.encode_claims()))
+    pub fn format_access_key_id(&self, secret_key: &str) -> String {
+        let claims = BASE64_URL_SAFE_NO_PAD.encode(self.encode_claims());
+        format!("{ACCESS_KEY_PREFIX}{claims}{HINT_SEPARATOR}{}", compute_hint(secret_key))
+    }
+
+    /// The secret key that was issued with `access_key_id`, which holds these claims of `principal`.
+    /// If no current secret has made it, this is a key that fails the signature.
+    pub fn find_secret_key(
+        &self,
+        access_key_id: &str,
+        principal: &Principal,
+        config: &CacheConfig,
+    ) -> String {
+        let create_root = |key: &String| Principal { key_hash: hash_api_key(key), is_root: true };
+        let principals = match principal.is_root {
+            true => config.list_root_api_keys().iter().map(create_root).collect(),
+            false => vec![*principal],
+        };
+        let secrets = config.list_cluster_secrets();
+        let mut secret_keys = principals.iter().flat_map(|principal| {
+            secrets.iter().map(move |secret| self.derive_secret_key(principal, secret))
+        });
+        let secret_key = secret_keys.find(|key| access_key_id.ends_with(&compute_hint(key)));
+        secret_key.unwrap_or_else(|| self.derive_secret_key(principal, &config.cluster_secret))
     }
 
     /// The claims are unverified until a signature matches [`Self::derive_secret_key`].
     pub fn parse_access_key_id(access_key_id: &str) -> Result<Self> {
         let parse = || {
-            let encoded_claims = access_key_id.strip_prefix(ACCESS_KEY_PREFIX)?;
+            let encoded_claims =
+                access_key_id.strip_prefix(ACCESS_KEY_PREFIX)?.split(HINT_SEPARATOR).next()?;
             postcard::from_bytes(&BASE64_URL_SAFE_NO_PAD.decode(encoded_claims).ok()?).ok()
         };
         parse().ok_or_else(|| {
@@ -105,7 +135,8 @@ mod tests {
         for principal in principals {
             let issued = GatewayCredentials::new(&principal, TableId(7), Permission::Read, 1000);
             let parsed =
-                GatewayCredentials::parse_access_key_id(&issued.format_access_key_id()).unwrap();
+                GatewayCredentials::parse_access_key_id(&issued.format_access_key_id("secret"))
+                    .unwrap();
             assert_eq!(parsed, issued);
             assert_eq!(parsed.find_principal(&metadata, "root", 999), Ok(principal));
             assert!(parsed.find_principal(&metadata, "root", 1000).is_err());

@@ -23,10 +23,11 @@ pub struct Principal {
 
 impl Principal {
     /// The key may be unknown: [`Self::get_grant`] checks it.
-    pub fn new(api_key: &str, root_api_key: &str) -> Self {
+    pub fn new(api_key: &str, root_api_keys: &[String]) -> Self {
         let key_hash = hash_api_key(api_key);
         // `blake3::Hash` compares in constant time.
-        Self { key_hash, is_root: blake3::Hash::from(key_hash) == hash_api_key(root_api_key) }
+        let is_same = |root_key: &String| blake3::Hash::from(key_hash) == hash_api_key(root_key);
+        Self { key_hash, is_root: root_api_keys.iter().any(is_same) }
     }
 
     pub fn is_root(&self) -> bool {

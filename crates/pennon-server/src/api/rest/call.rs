@@ -378,6 +378,13 @@ impl Call {
         self.execute_with_options(command, CommandOptions::default()).await
     }
 
+    /// For a change that is not one command of the catalog.
+    pub fn log_change<T>(&self, action: &'static str, subject: &str, result: &Result<T>) {
+        let metadata = self.services.cluster.catalog.get_metadata();
+        let key_hash = self.principal.get_catalog_key_hash();
+        crate::cluster::audit::log_change(&metadata, key_hash, action, subject, result);
+    }
+
     async fn execute_with_options(
         &self,
         command: Command,

@@ -252,7 +252,9 @@ pub(super) async fn register_table(
         location.trim_end_matches('/'),
         properties,
     )
-    .await?;
+    .await;
+    call.log_change("register_table", &format!("{} at {location}", call.get_table_name()), &info);
+    let info = info?;
     Ok(build_table_reply(
         &info,
         RegisterTableResponse {
@@ -267,12 +269,14 @@ pub(super) async fn deregister_table(
     JsonCall(call, _): JsonCall<EmptyRequest>,
 ) -> ApiResult<Json<DeregisterTableResponse>> {
     let info = call.resolve_table(Permission::Admin).await?;
-    export::deregister_table(
+    let result = export::deregister_table(
         &call.services.registrar.exporter,
         info.id,
         call.principal.create_caller(),
     )
-    .await?;
+    .await;
+    call.log_change("deregister_table", &info.name.to_string(), &result);
+    result?;
     Ok(Json(DeregisterTableResponse {
         id: get_identifier(&info.name),
         // The gateway no longer serves the table, so this is its location in the store.

@@ -34,6 +34,7 @@ pub fn issue_storage_options(
     let refresh_by_ms = expires_at_ms.min(read_unix_time_ms().saturating_add(lifetime_ms));
     let credentials =
         GatewayCredentials::new(principal, info.id, granted.min(Permission::Write), expires_at_ms);
+    let secret_key = credentials.derive_secret_key(principal, &services.config.cluster_secret);
     let endpoint = services.cluster.info.url.clone();
     let options = [
         ("allow_http", endpoint.starts_with("http:").to_string()),
@@ -42,11 +43,8 @@ pub fn issue_storage_options(
         ("pennon_history_id", format_history_id(services, info.id)),
         ("aws_endpoint", endpoint),
         ("aws_region", "us-east-1".into()),
-        ("aws_access_key_id", credentials.format_access_key_id()),
-        (
-            "aws_secret_access_key",
-            credentials.derive_secret_key(principal, &services.cluster.secret),
-        ),
+        ("aws_access_key_id", credentials.format_access_key_id(&secret_key)),
+        ("aws_secret_access_key", secret_key),
         ("aws_virtual_hosted_style_request", "false".into()),
         ("expires_at_millis", refresh_by_ms.to_string()),
         ("refresh_offset_millis", (lifetime_ms / 4).to_string()),

@@ -96,7 +96,7 @@ impl S3Auth for Gateway {
     async fn get_secret_key(&self, access_key_id: &str) -> S3Result<SecretKey> {
         let (credentials, principal) =
             identify_caller(&self.services, access_key_id).await.map_err(convert_error)?;
-        Ok(credentials.derive_secret_key(&principal, &self.services.cluster.secret).into())
+        Ok(credentials.find_secret_key(access_key_id, &principal, &self.services.config).into())
     }
 }
 
