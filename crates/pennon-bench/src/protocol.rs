@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// The first message of a worker. Its second is a [`Challenge`].
-pub const PROTOCOL_NAME: &str = "pennon bench worker 5";
+pub const PROTOCOL_NAME: &str = "pennon bench worker 6";
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// The servers that answer fetches.
@@ -57,6 +57,8 @@ pub struct WorkerSetup {
     pub zones: Vec<String>,
     /// Table `t` is named `<prefix><t>`.
     pub table_name_prefix: String,
+    /// Whether an earlier run has loaded and preloaded the tables.
+    pub reuses_tables: bool,
     /// Whether the worker reads the coordinator's monotonic clock.
     pub is_same_machine: bool,
 }

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Rule, TableModel, Violations};
 use crate::{
     generator::{Generation, Generator, read_edges},
-    workload::{Columns, METADATA_BYTES},
+    workload::Columns,
 };
 
 /// A latest answer without a commit that is this old violates rule 3.
@@ -48,8 +48,9 @@ impl RowVerifier {
 
     /// Starts to load the edges of the columns, so that the cache misses of all rows overlap.
     fn prefetch_edges(&self, row: &[u8]) {
-        let vector_bytes = 4 * self.generator.workload.data.vector_dims as usize;
-        let text_end = row.len().saturating_sub(METADATA_BYTES + 8);
+        let data = &self.generator.workload.data;
+        let vector_bytes = 4 * data.vector_dims as usize;
+        let text_end = row.len().saturating_sub(usize::from(data.metadata_bytes) + 8);
         for offset in [0, vector_bytes, vector_bytes + 24, text_end, row.len().saturating_sub(1)] {
             prefetch_line(row.as_ptr().wrapping_add(offset));
         }

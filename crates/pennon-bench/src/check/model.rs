@@ -1,10 +1,10 @@
 //! What each table must hold at each recent version, according to the acknowledgements.
 //!
-//! Memory grows with the rows and with the writes inside the history window, not with the run.
+//! Memory grows with the written ids, and not with the loaded rows.
 
 use std::collections::VecDeque;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use pennon_core::{Version, prefetch_line};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -19,6 +19,9 @@ use crate::{
 const RECENT_ROW_COUNT: usize = 256;
 /// How long before the watermark an unchecked request can have started: its 30 s timeout, and some slack.
 const CHECK_DELAY_S: f64 = 45.0;
+
+/// The most words of a table's filter of written ids.
+const MAX_FILTER_WORD_COUNT: u64 = 1 << 16;
 
 /// The final result of a commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,8 +63,8 @@ pub struct TableModel {
     /// The last of `acknowledgements`, which most fetches then need not load.
     last_acknowledgement: (f64, Version),
     /// The writes of each id after loading, by version.
-    writes: Vec<SmallVec<[RowWrite; 2]>>,
-    /// One bit for each id with a write. Unlike `writes`, it fits the processor's cache.
+    writes: HashMap<u64, SmallVec<[RowWrite; 2]>>,
+    /// The bit of each id with a write is set. Ids share bits, so that it fits the processor's cache.
     written_bits: Vec<u64>,
     /// Ids that a commit with an unknown outcome may have written.
     uncertain_ids: HashSet<u64>,
@@ -78,15 +81,14 @@ impl TableModel {
         let history_window_s = generator.workload.get_max_pin_age_s() + CHECK_DELAY_S;
         let models = (0..).zip(loaded_versions).map(|(table, &loaded_version)| {
             let initial_row_count = generator.get_initial_row_count(table);
-            // Spare capacity is not resident, and avoids a large copy while fetches are timed.
-            let mut writes = Vec::with_capacity(4 * initial_row_count as usize);
-            writes.resize(initial_row_count as usize, SmallVec::new());
+            let word_count =
+                (initial_row_count / 32).next_power_of_two().min(MAX_FILTER_WORD_COUNT);
             Self {
                 initial_row_count,
                 oldest_version: loaded_version,
                 last_acknowledgement: (f64::NEG_INFINITY, loaded_version),
-                writes,
-                written_bits: Vec::new(),
+                writes: HashMap::default(),
+                written_bits: vec![0; word_count as usize],
                 uncertain_ids: HashSet::default(),
                 acknowledgements: VecDeque::new(),
                 recent_ids: VecDeque::new(),
@@ -115,12 +117,9 @@ impl TableModel {
                 | u32::from(plan.operation == Operation::Delete),
         };
         for &id in &plan.ids {
-            if id as usize >= self.writes.len() {
-                self.writes.resize(id as usize + 1, SmallVec::new());
-            }
-            self.written_bits.resize(self.writes.len().div_ceil(64), 0);
-            self.written_bits[id as usize / 64] |= 1 << (id % 64);
-            let writes = &mut self.writes[id as usize];
+            let word_index = self.get_word_index(id);
+            self.written_bits[word_index] |= 1 << (id % 64);
+            let writes = self.writes.entry(id).or_default();
             let old_count = writes.partition_point(|old| old.get_version() <= self.oldest_version);
             writes.drain(..old_count.saturating_sub(1));
             writes.insert(writes.partition_point(|old| old.version <= write.version), write);
@@ -172,16 +171,19 @@ impl TableModel {
         prefetch_range(get_address_range(self));
     }
 
+    fn get_word_index(&self, id: u64) -> usize {
+        (id / 64) as usize & (self.written_bits.len() - 1)
+    }
+
     pub fn prefetch_writes(&self, id: u64) {
-        prefetch_line(self.written_bits.as_ptr().wrapping_add(id as usize / 64));
-        prefetch_line(self.writes.as_ptr().wrapping_add(id as usize));
+        prefetch_line(&self.written_bits[self.get_word_index(id)]);
     }
 
     pub fn get_writes(&self, id: u64) -> &[RowWrite] {
-        match self.written_bits.get(id as usize / 64) {
-            Some(bits) if bits >> (id % 64) & 1 == 1 => &self.writes[id as usize],
-            _ => &[],
+        if self.written_bits[self.get_word_index(id)] >> (id % 64) & 1 == 0 {
+            return &[];
         }
+        self.writes.get(&id).map_or(&[], |writes| writes)
     }
 
     /// The generation of the row at `version`, or `None` if it is absent.
@@ -201,7 +203,9 @@ impl TableModel {
     }
 
     pub fn count_live_rows(&self, version: Version) -> u64 {
-        let ids = 0..self.writes.len() as u64;
-        ids.filter(|&id| self.get_generation(id, version).is_some()).count() as u64
+        self.writes.keys().fold(self.initial_row_count, |count, &id| {
+            count + u64::from(self.get_generation(id, version).is_some())
+                - u64::from(id < self.initial_row_count)
+        })
     }
 }

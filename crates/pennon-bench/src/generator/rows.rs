@@ -12,7 +12,7 @@ use super::{
     Generator,
     random::{GOLDEN_GAMMA, mix_bits},
 };
-use crate::workload::{Columns, METADATA_BYTES};
+use crate::workload::Columns;
 
 pub const KEY_COLUMN: &str = "id";
 
@@ -139,7 +139,7 @@ impl Generator {
         [
             (Column::Vector, 4 * self.workload.data.vector_dims as usize),
             (Column::Text, length_hash.pick_integer(&self.workload.data.text_bytes) as usize),
-            (Column::Metadata, METADATA_BYTES),
+            (Column::Metadata, self.workload.data.metadata_bytes.into()),
         ]
         .map(|(column, length)| ColumnValue { row_seed, column, length })
     }

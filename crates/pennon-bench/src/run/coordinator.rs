@@ -14,6 +14,7 @@ use super::{
     commit_runtime::CommitRuntime,
     events::EventDriver,
     ledger::Ledger,
+    reused_tables::TableRecord,
     sizing,
     workers::{Broadcaster, Workers},
     writers::Writers,
@@ -143,8 +144,11 @@ impl Coordinator<'_> {
         let client_count = self.arguments.clients.map_or(topology.worker_count, NonZeroUsize::get);
         let client_count =
             client_count.div_ceil(topology.worker_count).next_multiple_of(zones.len().max(1));
+        let record_path = self.arguments.remote.reuse_tables.as_deref();
+        let record = record_path.map(TableRecord::read_file).transpose()?.flatten();
         let mut setup = WorkerSetup {
             source,
+            reuses_tables: record.is_some(),
             target: self.deployment.get_target(),
             options: self.arguments.read_options,
             worker_index: 0,
@@ -167,6 +171,12 @@ impl Coordinator<'_> {
         for reply in self.workers.collect_replies().await? {
             let ToCoordinator::Loaded(loaded_tables) = reply else { bail!("expected Loaded") };
             loaded_tables.into_iter().for_each(|(index, table)| tables[index as usize] = table);
+        }
+        if let (Some(record), Some(endpoint)) = (record, self.deployment.get_endpoint()) {
+            tables = record.undo_commits(endpoint, workload).await?;
+        }
+        if let Some(path) = record_path {
+            TableRecord::new(setup.source, &tables).write_file(path)?;
         }
         self.measurements.load_s = get_monotonic_s() - started_s;
         Ok(tables)

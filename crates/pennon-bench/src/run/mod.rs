@@ -7,6 +7,7 @@ mod coordinator;
 mod events;
 mod ledger;
 mod planned_work;
+mod reused_tables;
 mod sizing;
 mod workers;
 mod writers;
@@ -73,6 +74,10 @@ pub struct RemoteArguments {
     /// is read from PENNON_METRICS_TOKEN
     #[arg(long, value_delimiter = ',', requires = "url")]
     pub metrics_url: Vec<String>,
+    /// Records the loaded tables in this file. If it exists, undoes the last run's commits on those
+    /// tables instead of loading new ones
+    #[arg(long, value_name = "FILE", requires = "url", conflicts_with_all = ["take", "closed_loop_writers"])]
+    pub reuse_tables: Option<PathBuf>,
     /// Waits here for --workers processes of `bench worker`, instead of starting them
     #[arg(long, value_name = "ADDRESS", requires_all = ["servers", "workers"])]
     pub listen: Option<SocketAddr>,

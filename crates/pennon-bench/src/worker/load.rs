@@ -35,13 +35,16 @@ pub async fn load_tables(
     setup: &WorkerSetup,
     credentials: &Credentials,
 ) -> Result<Vec<(u32, LoadedTable)>> {
-    // Rows in flight take the service's memory, so the window follows its budget.
+    let tables = (0..generator.workload.data.tables)
+        .filter(|&table| !setup.reuses_tables && setup.owns_index(table.into()));
+    // Rows in flight take the service's memory, so the window follows its budget. Each worker has the
+    // share of its rows, so that all finish together.
     let window_bytes = (generator.workload.get_ram_budget_bytes() / 16).min(1 << 30);
-    let window_kib = (window_bytes / setup.worker_count).div_ceil(1024) as u32;
+    let row_count: u64 = tables.clone().map(|table| generator.get_initial_row_count(table)).sum();
+    let row_share = row_count as f64 / generator.workload.data.rows as f64;
+    let window_kib = (window_bytes as f64 * row_share / 1024.0).ceil() as u32;
     let loader =
         Loader { generator, setup, window: Semaphore::new(window_kib as usize), window_kib };
-    let tables =
-        (0..generator.workload.data.tables).filter(|&table| setup.owns_index(table.into()));
     match &setup.target {
         Target::Pennon { urls } => {
             let endpoint = Endpoint { urls: urls.clone(), credentials: credentials.clone() };

@@ -124,6 +124,9 @@ impl Traffic {
     }
 
     pub async fn preload_rows(&self) -> Result<()> {
+        if self.setup.reuses_tables {
+            return Ok(());
+        }
         let ranges = self.generator.iter_scan_ranges().enumerate();
         let ranges = ranges.filter(|(index, _)| self.setup.owns_index(*index as u64));
         let fetches = stream::iter(ranges).map(async |(index, (table, ids))| {

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 pub use weighted_list::{IntegerRange, VersionChoice, WeightedList};
 
-pub const METADATA_BYTES: usize = 128;
 /// The version retention that `workloads/README.md` prescribes.
 const RETENTION_S: u64 = 120;
 
@@ -49,6 +48,7 @@ pub struct Data {
     pub size_skew: f64,
     pub vector_dims: u32,
     pub text_bytes: WeightedList<IntegerRange>,
+    pub metadata_bytes: u16,
     pub rows_per_fragment: u64,
 }
 
@@ -158,6 +158,7 @@ impl Default for Data {
             text_bytes: WeightedList::parse_default(
                 "[[[64, 511], 50], [[512, 2047], 42], [[2048, 8191], 8]]",
             ),
+            metadata_bytes: 128,
             rows_per_fragment: 4096,
         }
     }
@@ -305,7 +306,8 @@ impl Workload {
     }
 
     pub fn get_mean_row_bytes(&self) -> f64 {
-        let fixed_bytes = 4 * self.data.vector_dims as usize + METADATA_BYTES;
+        let fixed_bytes =
+            4 * self.data.vector_dims as usize + usize::from(self.data.metadata_bytes);
         fixed_bytes as f64 + self.data.text_bytes.compute_mean(IntegerRange::get_mean)
     }
 
