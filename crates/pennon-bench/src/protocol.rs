@@ -207,6 +207,7 @@ mod tests {
                 client_count: 1,
                 connections_per_node: 1,
                 table_name_prefix: String::new(),
+                reuses_tables: false,
                 is_same_machine: false,
             };
             SignedSetup::new(setup, &[1; 32], &build_credentials("key"))

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, num::NonZeroUsize, sync::Arc, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use pennon_client::{Client, Table, fetch_cluster_status};
 use pennon_core::Version;
@@ -123,6 +123,7 @@ async fn read_topology(
             }
             (_, None) => bail!("the deployment has no servers"),
         };
+    ensure!(cache_node_count > 0, "the cluster has no reachable cache node");
     let derived_count =
         sizing::count_workers(&generator.workload, cache_node_count, get_core_count());
     let worker_count = arguments.workers.unwrap_or(derived_count);
