@@ -146,6 +146,10 @@ impl FetchLimits {
         }
     }
 
+    pub fn is_half_used(&self) -> bool {
+        self.waiting_rows.semaphore.available_permits() < self.waiting_rows.max_row_count / 2
+    }
+
     /// For a fetch that cannot be answered from RAM.
     pub fn acquire_permit(&self, row_count: usize) -> Result<FetchPermit<'_>> {
         let permit = self.waiting_rows.try_acquire(row_count);

@@ -101,6 +101,20 @@ async fn stalled_misses_are_refused_and_take_nothing_from_a_hit() {
     check_rows(&fetched.to_record_batch().unwrap(), &texts, 0..10);
 }
 
+#[tokio::test]
+async fn latest_fetches_without_a_leader_take_nothing_from_a_pinned_fetch_of_a_closed_table() {
+    let texts = generate_texts(10, 10);
+    let node = TestNode::start(&texts).await;
+    node.tables.set_closed_table_warm(TABLE_ID);
+    node.tables.close_table(&node.tables.get_table(TABLE_ID).unwrap());
+    let pinned = build_request(select_row_ids(0..10));
+    let latest = FetchRequest { version: VersionSelector::Latest, ..pinned.clone() };
+    let mut fetches = Vec::from_iter((0..1000).map(|_| Box::pin(node.fetcher.fetch(&latest))));
+    assert!(fetches.iter_mut().all(|fetch| fetch.now_or_never().is_none()), "none is refused");
+    let fetched = node.fetcher.fetch(&pinned).await.unwrap();
+    check_rows(&fetched.to_record_batch().unwrap(), &texts, 0..10);
+}
+
 async fn wait_for_waiter(node: &TestNode, class: MemoryClass) {
     while node.runtime.memory.count_waiters(class) == 0 {
         tokio::time::sleep(std::time::Duration::from_millis(1)).await;

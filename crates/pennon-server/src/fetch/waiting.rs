@@ -8,7 +8,7 @@ use std::{
 };
 
 use pennon_core::{ErrorKind, Result, TableState, Version, ensure, error};
-use pennon_proto::service::{FetchRequest, RowSelector};
+use pennon_proto::service::{FetchRequest, RowSelector, VersionSelector};
 use pennon_transport::Body;
 use scopeguard::ScopeGuard;
 use tokio::time::{Instant, timeout};
@@ -46,8 +46,18 @@ pub async fn answer_fetch(
     fetcher: &Arc<Fetcher>,
     request: &FetchRequest,
     origin: FetchOrigin,
-    has_passed_barrier: bool,
+    mut has_passed_barrier: bool,
 ) -> Result<Body> {
+    // Without a leader, the fetches that open a closed table would take the permits of pinned ones.
+    if !(has_passed_barrier || matches!(request.version, VersionSelector::Pinned(_)))
+        && fetcher.limits.is_half_used()
+        && fetcher.tables.closed_tables.is_warm(request.table_id)
+    {
+        let (catalog, arrived_at) = (&fetcher.cluster.catalog, Instant::now());
+        catalog.pass_table_barrier(request.table_id).in_stage(Stage::Barrier).await?;
+        fetcher.backlog.wait_for_turn(arrived_at).in_stage(Stage::Queue).await;
+        has_passed_barrier = true;
+    }
     match admit_and_read(fetcher, request, origin, has_passed_barrier).await {
         Err(error) => {
             Err(crate::cluster::confirm_drop(&fetcher.cluster.catalog, request.table_id, error)
@@ -138,7 +148,7 @@ async fn route_and_read(
     let (table, has_passed_barrier) = match table.in_stage(Stage::Index).await? {
         FetchTable::Open(table, false) => (table, has_passed_barrier),
         FetchTable::Open(table, true) => {
-            fetcher.backlog.wait_for_turn(arrived_at).in_stage(Stage::Barrier).await;
+            fetcher.backlog.wait_for_turn(arrived_at).in_stage(Stage::Queue).await;
             (table, true)
         }
         FetchTable::Detached(table) => {
