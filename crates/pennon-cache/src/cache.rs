@@ -1,6 +1,7 @@
 //! The cache's public operations.
 
 mod admission;
+mod inserts;
 mod loads;
 mod record_reads;
 
@@ -13,12 +14,12 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use pennon_core::{Result, ensure, error};
-use tokio::sync::OwnedSemaphorePermit;
 
 use self::admission::AdmissionFilter;
+use self::inserts::Revisions;
 use self::loads::Load;
 pub use self::record_reads::{DiskRead, RecordLookup};
-use crate::disk::{DiskTier, ReadPriority, WritePriority};
+use crate::disk::{DiskTier, ReadPriority};
 use crate::policy::Queue;
 use crate::ram::{EntryId, RamTier};
 use crate::recent_evictions::RecentEvictions;
@@ -28,7 +29,6 @@ use crate::{Admission, CacheConfig, CacheStatistics, DelayCounts, Extent, Extent
 const MAX_MEMORY_BYTES: u64 = 1 << 44;
 /// How often the disk index's growth is taken from the RAM tier.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-const MIN_WAITING_EXTENT_BYTES: usize = 256 << 10;
 /// A tier is full once entries that no other node holds take this share of its capacity.
 const MIN_FULL_SHARE: f64 = 0.85;
 
@@ -40,6 +40,7 @@ pub struct PageCache {
     admission_filter: AdmissionFilter,
     threads: ThreadSupervisor,
     loads: Mutex<HashMap<EntryId, Load>>,
+    revisions: Revisions,
     reserved_bytes: AtomicU64,
     load_count: AtomicU64,
 }
@@ -67,6 +68,7 @@ impl PageCache {
             disk,
             threads,
             loads: Mutex::default(),
+            revisions: Revisions::default(),
             reserved_bytes: 0.into(),
             load_count: 0.into(),
         });
@@ -98,54 +100,14 @@ impl PageCache {
         });
     }
 
-    /// Copies `extent` into the cache, replacing any with the same key. Never waits: if the disk's
-    /// write queue is full, the extent is kept in RAM only, and if RAM has no room, not at all.
-    pub fn insert(&self, key: ExtentKey, extent: Extent, admission: Admission) {
-        let permit = self.disk.as_ref().and_then(|disk| disk.try_reserve_write(&extent));
-        self.insert_reserved(key, extent, admission, permit);
-    }
-
-    /// As [`Self::insert`], but waits for room in the disk's write queue or, without a disk
-    /// tier, in RAM. Use it for loads, compaction and warming.
-    pub async fn insert_with_backpressure(
-        &self,
-        key: ExtentKey,
-        extent: Extent,
-        admission: Admission,
-    ) {
-        self.insert_waiting(key, extent, admission, WritePriority::Background).await;
-    }
-
-    /// As [`Self::insert_with_backpressure`], but with a disk tier the extent displaces nothing from
-    /// RAM. Use it for copies that no request has asked for.
-    pub async fn insert_copy(&self, key: ExtentKey, extent: Extent, admission: Admission) {
-        match &self.disk {
-            Some(disk)
-                if self.is_disk_larger.load(Relaxed)
-                    && !self.ram.has_unused_room()
-                    && !self.ram.contains_extent(key) =>
-            {
-                if let Some(permit) = disk.reserve_write(&extent, WritePriority::Background).await {
-                    disk.insert_extent(key, extent, admission.into(), permit);
-                }
-            }
-            _ => self.insert_with_backpressure(key, extent, admission).await,
-        }
-    }
-
-    /// As [`Self::insert_with_backpressure`], but never behind those inserts, and a small extent
-    /// does not wait for the disk at all. Use it for the extents that a commit waits for.
-    pub async fn insert_with_priority(&self, key: ExtentKey, extent: Extent, admission: Admission) {
-        if self.disk.is_some() && extent.get_data().len() < MIN_WAITING_EXTENT_BYTES {
-            self.insert(key, extent, admission);
-        } else {
-            self.insert_waiting(key, extent, admission, WritePriority::Foreground).await;
-        }
-    }
-
     /// Reads a whole extent from either tier, in the background. This does not count as a use for eviction.
     pub async fn get_extent(&self, key: ExtentKey) -> Option<Extent> {
         self.read_extent(key, ReadPriority::Background).await
+    }
+
+    /// As [`Self::get_extent`], for a request that waits: it precedes maintenance, and counts as a use.
+    pub async fn get_awaited_extent(&self, key: ExtentKey) -> Option<Extent> {
+        self.read_extent(key, ReadPriority::Demand).await
     }
 
     /// Whether reads have queued for the disk for so long that more would only add delay.
@@ -221,8 +183,11 @@ impl PageCache {
 
     /// Frees the extent's space, and that of its single records in RAM.
     pub fn remove(&self, key: ExtentKey) {
+        let mut revision = self.revisions.lock_revision(key);
+        *revision += 1;
         let record_count = self.disk.as_ref().map_or(0, |disk| disk.remove_extent(key));
         self.ram.remove_entry(EntryId::for_extent(key));
+        drop(revision);
         (0..record_count).for_each(|index| self.ram.remove_entry(EntryId::for_record(key, index)));
     }
 
@@ -275,44 +240,6 @@ impl PageCache {
         match self.ram.get_extent(key, priority == ReadPriority::Demand) {
             Some(extent) => Some(extent),
             None => self.disk.as_ref()?.read_extent(key, priority).await,
-        }
-    }
-
-    async fn insert_waiting(
-        &self,
-        key: ExtentKey,
-        extent: Extent,
-        admission: Admission,
-        priority: WritePriority,
-    ) {
-        match &self.disk {
-            Some(disk) => {
-                let permit = disk.reserve_write(&extent, priority).await;
-                self.insert_reserved(key, extent, admission, permit);
-            }
-            None => {
-                let id = EntryId::for_extent(key);
-                self.ram.insert_with_backpressure(id, &extent, admission.into()).await;
-            }
-        }
-    }
-
-    fn insert_reserved(
-        &self,
-        key: ExtentKey,
-        extent: Extent,
-        admission: Admission,
-        permit: Option<OwnedSemaphorePermit>,
-    ) {
-        self.ram.insert_entry(
-            EntryId::for_extent(key),
-            extent.get_offsets(),
-            extent.get_data(),
-            admission.into(),
-            permit.is_some() && self.is_disk_larger.load(Relaxed),
-        );
-        if let (Some(disk), Some(permit)) = (&self.disk, permit) {
-            disk.insert_extent(key, extent, admission.into(), permit);
         }
     }
 

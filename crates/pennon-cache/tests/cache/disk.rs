@@ -359,3 +359,14 @@ async fn second_copies_that_exceed_a_small_disk_stay_in_a_larger_ram() {
     insert_extents(&cache, 0..300, Admission::SecondCopy).await;
     assert!((0..300).all(|number| is_in_ram(&cache, number, 0)));
 }
+
+#[tokio::test]
+async fn extent_that_only_the_disk_takes_replaces_its_earlier_copy_in_ram() {
+    let directory = tempfile::tempdir().unwrap();
+    let (cache, key) = (open_cache(&build_config(directory.path(), 128 * MIB)).await, get_key(0));
+    cache.insert_with_backpressure(key, Extent::from_records(&["one", ""]), Normal).await;
+    assert_eq!(cache.get_record(key, 0), Lookup::Hit("one".into()));
+    let extent = Extent::from_records(&["one", "two"]);
+    cache.insert_with_backpressure(key, extent, Admission::SecondCopy).await;
+    assert_eq!(cache.read_records(&[(key, 1)]).await, [Some("two".into())]);
+}

@@ -27,10 +27,12 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
             encode_extents(&extents)
         }
         COPY_EXTENTS => services.pages.serve_extent_copies(&body).await,
-        GET_RECORDS | COPY_RECORDS => {
+        GET_RECORDS | GET_AWAITED_RECORDS | COPY_RECORDS => {
             let addresses = decode_message::<Packed<Vec<(u128, u32)>>>(&body)?.0.into_iter();
             let addresses: Vec<_> = addresses.map(|(key, index)| (ExtentKey(key), index)).collect();
-            let records = services.pages.cache.read_admitted_records(&addresses, Admission::Scan);
+            let is_awaited = method == GET_AWAITED_RECORDS;
+            let admission = if is_awaited { Admission::Normal } else { Admission::Scan };
+            let records = services.pages.cache.read_admitted_records(&addresses, admission);
             let records: Vec<_> =
                 records.await.into_iter().map(Option::unwrap_or_default).collect();
             let extent = Extent::from_records(&records);

@@ -122,7 +122,10 @@ impl PeerLink {
 
     async fn wait_for_silence(&self, method: u8) {
         let is_prompt = is_fetch(method)
-            || matches!(method, GET_EXTENTS | GET_RECORDS | LOOK_UP_KEYS | INSERT_EXTENTS);
+            || matches!(
+                method,
+                GET_EXTENTS | GET_RECORDS | GET_AWAITED_RECORDS | LOOK_UP_KEYS | INSERT_EXTENTS
+            );
         sleep(if is_prompt { MAX_PROMPT_LATENCY } else { PROBE_INTERVAL }).await;
         while !self.is_silent(method) {
             self.start_probe();

@@ -13,6 +13,7 @@ use pennon_core::{
     encoding::{Packed, take_value},
     ensure, error,
 };
+use pennon_store::Priority;
 use pennon_transport::{Body, Channel, Credential, Health, TcpConnector, encode_message};
 use tokio::runtime::Handle;
 
@@ -54,6 +55,8 @@ pub mod method {
     pub const COPY_EXTENTS: u8 = 90;
     /// As `GET_RECORDS`, at the rate that the node allows for copies.
     pub const COPY_RECORDS: u8 = 91;
+    /// As `GET_RECORDS`, for a fetch. Its reads precede those of maintenance.
+    pub const GET_AWAITED_RECORDS: u8 = 92;
     /// The id of a node that is cut off from the store, to an empty body.
     pub const REPORT_STORE_LOSS: u8 = 94;
     /// Served by `lance_commit::handle_peer_request`.
@@ -170,25 +173,23 @@ impl Peers {
         decode_extents(self.call(node_id, method::GET_EXTENTS, request, timeout).await?)
     }
 
-    /// One entry for each of `addresses`: `None` unless `node_id` has the record cached, and answers.
+    /// One entry for each of `addresses`: `None` unless `node_id` has the record cached.
     pub(crate) async fn get_records(
         &self,
         node_id: NodeId,
         addresses: &[(ExtentKey, u32)],
-        is_paced: bool,
-    ) -> Vec<Option<Bytes>> {
-        let (method, timeout) = match is_paced {
-            true => (method::COPY_RECORDS, COPY_TIMEOUT),
-            false => (method::GET_RECORDS, RECORDS_TIMEOUT),
+        priority: Priority,
+    ) -> Result<Vec<Option<Bytes>>> {
+        let (method, timeout) = match priority {
+            Priority::Demand => (method::GET_AWAITED_RECORDS, RECORDS_TIMEOUT),
+            Priority::Prefetch => (method::COPY_RECORDS, COPY_TIMEOUT),
+            Priority::Maintenance => (method::GET_RECORDS, RECORDS_TIMEOUT),
         };
         let request: Vec<_> = addresses.iter().map(|(key, index)| (key.0, *index)).collect();
-        let call = async {
-            let request = encode_message(&Packed(&request))?;
-            decode_extents(self.call(node_id, method, request, timeout).await?)
-        };
-        let extent = call.await.ok().and_then(|mut extents| extents.pop());
+        let reply = self.call(node_id, method, encode_message(&Packed(&request))?, timeout).await?;
+        let extent = decode_extents(reply)?.pop();
         let get_record = |index| extent.as_ref()?.1.get_record(index).filter(|it| !it.is_empty());
-        (0..addresses.len() as u32).map(get_record).collect()
+        Ok((0..addresses.len() as u32).map(get_record).collect())
     }
 
     /// A cached copy from the first of the other nodes in `node_ids` that has one.

@@ -180,7 +180,6 @@ impl PageStore {
 
     async fn insert_extents(&self, extents: &[(ExtentKey, Extent)], admission: Admission) {
         for (key, extent) in extents.iter().cloned() {
-            let _guard = self.lock_extent_for_fill(key).await;
             self.cache.insert_with_priority(key, extent, admission).await;
         }
     }

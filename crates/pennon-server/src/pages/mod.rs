@@ -65,7 +65,7 @@ pub struct PageStore {
     extent_copies: extent_copies::ExtentCopies,
     fill_groups: fill_groups::FillGroups,
     staged_files: distribution::StagedFiles,
-    extent_locks: partial_extents::ExtentLocks,
+    incomplete_extents: partial_extents::IncompleteExtents,
     slicing_locks: key_slices::SlicingLocks,
     /// The node's worker threads.
     workers: tokio::runtime::Handle,
@@ -102,7 +102,7 @@ impl PageStore {
             cache,
             fill_groups,
             staged_files: Default::default(),
-            extent_locks: Default::default(),
+            incomplete_extents: Default::default(),
             slicing_locks: Default::default(),
             workers: tokio::runtime::Handle::current(),
             prefetch_tasks,

@@ -4,34 +4,31 @@
 //! in a pruned extent, so the extent keeps its key and its record indexes under every shard map. A
 //! read of an empty record is a miss. An extent that is in one shard is always cached whole.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use foldhash::HashSet;
 use futures::{StreamExt, future::join_all, stream};
+use parking_lot::Mutex;
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{FileLocation, Fragment, NodeId, Result, ShardRuns, TablePlacement};
 use pennon_store::Priority;
-use tokio::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::{
-    FragmentPages, PageStore, RowExtent, RowReference, RowSource, estimate_row_bytes,
-    row_pages::assemble_rows,
+    FragmentPages, PageStore, RecordAddress, RowExtent, RowReference, RowSource,
+    estimate_row_bytes, row_pages::assemble_rows,
 };
 use crate::runtime::MemoryClass;
 
-const LOCK_COUNT: usize = 64;
+/// Beyond this, the set of incomplete extents starts again, and a fetch copies the rows that it lacks.
+const MAX_INCOMPLETE_EXTENT_COUNT: usize = 1 << 16;
 const COPY_CONCURRENCY: usize = 8;
 /// The node that wrote a file of up to this age may still have rows that it has not distributed.
 const MAX_STAGED_FILE_AGE_MS: u64 = 120_000;
 
-/// Orders the tasks that read an extent, change it and insert it again, and the fills that replace it.
-pub(super) struct ExtentLocks([RwLock<()>; LOCK_COUNT]);
-
-impl Default for ExtentLocks {
-    fn default() -> Self {
-        Self(std::array::from_fn(|_| RwLock::default()))
-    }
-}
+/// Extents that may lack rows of this node's shards although they are cached. A repair completes them.
+#[derive(Default)]
+pub(super) struct IncompleteExtents(Mutex<HashSet<ExtentKey>>);
 
 /// The rows of an extent, by shard.
 pub struct ExtentShards {
@@ -85,45 +82,51 @@ impl ExtentShards {
 }
 
 impl PageStore {
-    /// Hold the result from the read of the extent to the insert of its changed copy.
-    pub async fn lock_extent(&self, key: ExtentKey) -> RwLockWriteGuard<'_, ()> {
-        self.extent_locks.0[key.0 as usize % LOCK_COUNT].write().await
-    }
-
-    /// Hold the result while a fill inserts the extent, so that no changed copy of an earlier read
-    /// overwrites it. Fills share the lock.
-    pub(super) async fn lock_extent_for_fill(&self, key: ExtentKey) -> RwLockReadGuard<'_, ()> {
-        self.extent_locks.0[key.0 as usize % LOCK_COUNT].read().await
-    }
-
     /// Adds `rows`, each with its offset, to the cached part of `extent`.
     pub async fn add_records(
         &self,
         extent: &RowExtent,
         rows: Vec<(u32, Bytes)>,
         admission: Admission,
+        priority: Priority,
     ) {
-        let _guard = self.lock_extent(extent.get_key()).await;
-        let cached_rows = self.cache.get_extent(extent.get_key()).await;
-        let mut records: Vec<&[u8]> = match &cached_rows {
-            Some(cached_rows) => cached_rows.iter_records().collect(),
-            None => vec![&[]; extent.offsets.len()],
-        };
-        let mut has_added_row = false;
-        for (offset, row) in &rows {
-            // A split extent has no record.
-            let record = records.get_mut((offset - extent.offsets.start) as usize);
-            if let Some(record) = record.filter(|record| record.is_empty() && !row.is_empty()) {
-                (*record, has_added_row) = (row, true);
+        // They may keep segments of the cache from the reuse that an insert waits for.
+        let (offsets, rows): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+        let new_rows = Extent::from_records(&rows);
+        drop(rows);
+        let add_rows = |cached_rows: Option<Extent>| {
+            let mut records: Vec<&[u8]> = match &cached_rows {
+                Some(cached_rows) => cached_rows.iter_records().collect(),
+                None => vec![&[]; extent.offsets.len()],
+            };
+            let mut has_added_row = false;
+            for (offset, row) in offsets.iter().zip(new_rows.iter_records()) {
+                // A split extent has no record.
+                let record = records.get_mut((offset - extent.offsets.start) as usize);
+                if let Some(record) = record.filter(|it| it.is_empty() && !row.is_empty()) {
+                    (*record, has_added_row) = (row, true);
+                }
             }
+            let size_bytes: usize = records.iter().map(|record| record.len()).sum();
+            (has_added_row && size_bytes <= extent.get_max_bytes())
+                .then(|| Extent::from_records(&records))
+        };
+        let is_awaited = priority == Priority::Demand;
+        self.cache.edit_extent(extent.get_key(), admission, is_awaited, add_rows).await;
+    }
+
+    /// Call it if the cached part of an extent lacks live rows of this node's shards.
+    pub fn record_incomplete_extent(&self, key: ExtentKey) {
+        let mut keys = self.incomplete_extents.0.lock();
+        if keys.len() == MAX_INCOMPLETE_EXTENT_COUNT {
+            keys.clear();
         }
-        let size_bytes: usize = records.iter().map(|record| record.len()).sum();
-        if has_added_row && size_bytes <= extent.get_max_bytes() {
-            let merged_rows = Extent::from_records(&records);
-            // They may keep segments of the cache from the reuse that an insert waits for.
-            drop((cached_rows, rows));
-            self.cache.insert_with_priority(extent.get_key(), merged_rows, admission).await;
-        }
+        keys.insert(key);
+    }
+
+    /// Whether an extent of several shards is absent, or known to lack rows of this node's shards.
+    pub fn is_incomplete(&self, key: ExtentKey) -> bool {
+        !self.cache.contains(key) || self.incomplete_extents.0.lock().contains(&key)
     }
 
     /// Adds a part that was loaded because its extent lacked a row, so that the next fetch hits.
@@ -142,7 +145,7 @@ impl PageStore {
         {
             let records = rows.iter_records().map(Bytes::copy_from_slice);
             let rows = part.offsets.clone().zip(records).collect();
-            Box::pin(self.add_records(&extent, rows, Admission::Normal)).await;
+            Box::pin(self.add_records(&extent, rows, Admission::Normal, Priority::Demand)).await;
         }
     }
 
@@ -156,14 +159,13 @@ impl PageStore {
         if shards.runs.iter().all(|run| is_held(run.0)) {
             return;
         }
-        let _guard = self.lock_extent(key).await;
-        let Some(rows) = self.cache.get_extent(key).await else { return };
-        let own_rows = shards.select_records(&rows, is_held);
-        if own_rows.get_data().len() < rows.get_data().len() {
-            drop(rows);
-            let admission = select_admission(shards.is_second_copy(placement, own_id));
-            self.cache.insert_with_backpressure(key, own_rows, admission).await;
-        }
+        let select_own_rows = |rows: Option<Extent>| {
+            let rows = rows?;
+            let own_rows = shards.select_records(&rows, is_held);
+            (own_rows.get_data().len() < rows.get_data().len()).then_some(own_rows)
+        };
+        let admission = select_admission(shards.is_second_copy(placement, own_id));
+        self.cache.edit_extent(key, admission, false, select_own_rows).await;
     }
 
     /// Whether a missing row of this node's shards needs [`Self::copy_missing_rows`]. The load of
@@ -190,73 +192,83 @@ impl PageStore {
         })
     }
 
-    /// Caches `rows`, and the others of their shards in the same extents, if a peer has them.
+    /// Caches `rows`, and this node's other rows of the same extents, if a peer has them.
     pub async fn copy_missing_rows(
         &self,
         placement: &TablePlacement,
         source: &RowSource,
         rows: &[RowReference],
     ) {
-        let mut copies = BTreeMap::new();
+        let mut copies = BTreeMap::<_, (_, _, Vec<u32>)>::new();
         for row in rows {
             let row_id = row.fragment.row_ids.get_row_id(row.offset).unwrap_or_default();
             for pages in source.iter_pages(&row.fragment) {
                 let extent_index = pages.layout.get_extent_index(row.offset);
                 let key = pages.layout.get_extent_key(extent_index);
-                copies.insert((key, placement.get_shard_index(row_id)), (pages, extent_index));
+                let copy = copies.entry(key).or_insert((pages, extent_index, Vec::new()));
+                copy.2.push(placement.get_shard_index(row_id));
             }
         }
         metrics::counter!("pennon_shard_row_copies_total").increment(copies.len() as u64);
-        let copy = async |((_, shard_index), (pages, extent_index))| {
+        let copy = async |(pages, extent_index, shard_indexes): (_, _, Vec<u32>)| {
             let shards = ExtentShards::from_index(placement, &pages, extent_index);
             let copy =
-                self.copy_shard_rows(placement, &pages, &shards, shard_index, Priority::Demand);
+                self.copy_shard_rows(placement, &pages, &shards, &shard_indexes, Priority::Demand);
             // The caller loads what is still missing.
             copy.await.ok();
         };
-        stream::iter(copies).for_each_concurrent(COPY_CONCURRENCY, copy).await;
+        stream::iter(copies.into_values()).for_each_concurrent(COPY_CONCURRENCY, copy).await;
     }
 
-    /// Copies the rows of one shard that this node lacks of an extent. Returns their bytes.
+    /// Copies the rows that this node lacks of an extent: those of all its shards, so that the extent
+    /// is rewritten once, and those of `added_shards`. Returns their bytes. It fails if a row is still
+    /// missing that a node which did not answer may have.
     pub async fn copy_shard_rows(
         &self,
         placement: &TablePlacement,
         pages: &FragmentPages,
         shards: &ExtentShards,
-        shard_index: u32,
+        added_shards: &[u32],
         priority: Priority,
     ) -> Result<usize> {
-        let (key, Range { start, .. }) = (shards.extent.get_key(), shards.extent.offsets.clone());
-        let mut offsets: Vec<_> = shards.iter_offsets(|index| index == shard_index).collect();
-        let size_bytes = 2 * offsets.len() * estimate_row_bytes(&pages.fragment);
+        let (key, start, own_id) =
+            (shards.extent.get_key(), shards.extent.offsets.start, self.cluster.info.id);
+        let is_copied = |index| added_shards.contains(&index) || placement.is_holder(index, own_id);
+        let runs = shards.runs.iter().filter(|run| is_copied(run.0));
+        let mut rows: Vec<_> = runs.flat_map(|run| run.1.clone().map(|it| (run.0, it))).collect();
+        let size_bytes = 3 * rows.len() * estimate_row_bytes(&pages.fragment);
         let _memory = self.reserve_load(MemoryClass::PeerLoad, size_bytes, priority).await?;
-        if let Some(cached_rows) = self.cache.get_extent(key).await {
-            offsets.retain(|it| cached_rows.get_record(it - start).is_some_and(|it| it.is_empty()));
+        let cached_rows = match priority {
+            Priority::Demand => self.cache.get_awaited_extent(key).await,
+            _ => self.cache.get_extent(key).await,
+        };
+        if let Some(cached_rows) = cached_rows {
+            rows.retain(|it| cached_rows.get_record(it.1 - start).is_some_and(|it| it.is_empty()));
         }
-        let mut node_ids = self.list_peers(placement, shard_index);
-        if self.may_be_staged(&pages.fragment) {
-            let writer_ids = self.list_peers(placement, 0).into_iter();
-            node_ids.splice(0..0, writer_ids.filter(|id| !placement.is_holder(shard_index, *id)));
-        }
-        let mut rows = Vec::new();
-        for node_id in node_ids {
-            if offsets.is_empty() {
-                break;
+        let may_be_staged = self.may_be_staged(&pages.fragment);
+        let list_sources = |shard_index| {
+            let mut node_ids = self.list_peers(placement, shard_index);
+            if may_be_staged {
+                let writer_ids = self.list_peers(placement, 0).into_iter();
+                node_ids
+                    .splice(0..0, writer_ids.filter(|id| !placement.is_holder(shard_index, *id)));
             }
-            let addresses: Vec<_> = offsets.iter().map(|offset| (key, offset - start)).collect();
-            let is_paced = priority != Priority::Demand;
-            let mut records =
-                self.cluster.peers.get_records(node_id, &addresses, is_paced).await.into_iter();
-            offsets.retain(|&offset| {
-                records.next().flatten().map(|record| rows.push((offset, record))).is_none()
-            });
-        }
+            node_ids
+        };
+        let addresses: Vec<_> = rows.iter().map(|row| (row.0, (key, row.1 - start))).collect();
+        let (records, result) = self.read_peer_records(&addresses, list_sources, priority).await;
+        let rows: Vec<_> =
+            rows.iter().zip(records).filter_map(|(row, record)| Some((row.1, record?))).collect();
         let size_bytes = rows.iter().map(|row| row.1.len()).sum();
         if !rows.is_empty() {
-            let is_second_copy = shards.is_second_copy(placement, self.cluster.info.id);
-            self.add_records(&shards.extent, rows, select_admission(is_second_copy)).await;
+            let admission = select_admission(shards.is_second_copy(placement, own_id));
+            self.add_records(&shards.extent, rows, admission, priority).await;
         }
-        Ok(size_bytes)
+        match result {
+            Ok(()) => drop(self.incomplete_extents.0.lock().remove(&key)),
+            Err(_) => self.record_incomplete_extent(key),
+        }
+        result.map(|()| size_bytes)
     }
 
     /// Sets each of `values` that is `None`, if a node of its row's shard has that row cached.
@@ -266,31 +278,61 @@ impl PageStore {
         references: &[RowReference],
         values: &mut [Option<Bytes>],
     ) {
-        let mut peer_ids = BTreeMap::new();
+        let missing_rows = references.iter().zip(&*values).filter(|row| row.1.is_none());
+        let rows: Vec<_> = missing_rows.map(|row| row.0.clone()).collect();
+        let mut addresses = Vec::new();
+        for row in &rows {
+            let row_id = row.fragment.row_ids.get_row_id(row.offset).unwrap_or_default();
+            let shard_index = placement.get_shard_index(row_id);
+            addresses.extend(row.get_addresses().iter().map(|address| (shard_index, *address)));
+        }
+        let list_sources = |shard_index| self.list_peers(placement, shard_index);
+        // The caller loads what is still missing.
+        let (records, _) =
+            self.read_peer_records(&addresses, list_sources, Priority::Maintenance).await;
+        let missing_values = values.iter_mut().filter(|value| value.is_none());
+        missing_values.zip(assemble_rows(&rows, records)).for_each(|(value, row)| *value = row);
+    }
+
+    /// Asks the sources of each record's shard in turn. The error is that of a source of a record that
+    /// no other has.
+    async fn read_peer_records(
+        &self,
+        addresses: &[(u32, RecordAddress)],
+        list_sources: impl Fn(u32) -> Vec<NodeId>,
+        priority: Priority,
+    ) -> (Vec<Option<Bytes>>, Result<()>) {
+        let (mut records, mut source_ids) = (vec![None; addresses.len()], BTreeMap::new());
+        let mut failures = Vec::new();
         for attempt_index in 0.. {
             let mut positions_by_node = BTreeMap::<NodeId, Vec<usize>>::new();
-            for position in (0..values.len()).filter(|position| values[*position].is_none()) {
-                let RowReference { fragment, offset, .. } = &references[position];
-                let row_id = fragment.row_ids.get_row_id(*offset).unwrap_or_default();
-                let node_ids = (peer_ids.entry(placement.get_shard_index(row_id)))
-                    .or_insert_with_key(|shard_index| self.list_peers(placement, *shard_index));
+            for position in (0..records.len()).filter(|position| records[*position].is_none()) {
+                let node_ids = source_ids
+                    .entry(addresses[position].0)
+                    .or_insert_with_key(|it| list_sources(*it));
                 if let Some(node_id) = node_ids.get(attempt_index) {
                     positions_by_node.entry(*node_id).or_default().push(position);
                 }
             }
             if positions_by_node.is_empty() {
-                return;
+                break;
             }
-            let read_rows = async |(node_id, positions): (NodeId, Vec<usize>)| {
-                let rows: Vec<_> = positions.iter().map(|it| references[*it].clone()).collect();
-                let addresses: Vec<_> =
-                    rows.iter().flat_map(RowReference::get_addresses).copied().collect();
-                let records = self.cluster.peers.get_records(node_id, &addresses, false).await;
-                positions.into_iter().zip(assemble_rows(&rows, records))
+            let read_records = async |(node_id, positions): (NodeId, Vec<usize>)| {
+                let addresses: Vec<_> = positions.iter().map(|it| addresses[*it].1).collect();
+                (self.cluster.peers.get_records(node_id, &addresses, priority).await, positions)
             };
-            let replies = join_all(positions_by_node.into_iter().map(read_rows)).await;
-            replies.into_iter().flatten().for_each(|(position, row)| values[position] = row);
+            for reply in join_all(positions_by_node.into_iter().map(read_records)).await {
+                match reply {
+                    (Ok(values), positions) => positions
+                        .into_iter()
+                        .zip(values)
+                        .for_each(|(it, value)| records[it] = value),
+                    (Err(error), positions) => failures.push((error, positions)),
+                }
+            }
         }
+        failures.retain(|(_, positions)| positions.iter().any(|it| records[*it].is_none()));
+        (records, failures.pop().map_or(Ok(()), |(error, _)| Err(error)))
     }
 
     /// The other reachable nodes that hold a shard. The responsive ones come first, in their order.

@@ -216,12 +216,14 @@ async fn lookup_that_joins_the_prefetch_of_a_key_run_does_not_wait_for_misses_to
 async fn fill_is_not_overwritten_by_a_changed_copy_of_an_earlier_read() {
     let node = TestNode::start(&generate_texts(1, 10)).await;
     let (pages, key, rows) = (&node.pages, ExtentKey(1), Extent::from_records(&["one", "two"]));
-    let (extents, guard) = ([(key, rows.clone())], pages.lock_extent(key).await);
-    let fill = pages.send_extents(pages.cluster.info.id, &extents, Admission::Normal);
-    let add_first_row = async {
-        pages.cache.insert(key, Extent::from_records(&["one", ""]), Admission::Normal);
-        drop(guard);
+    let add_first_row = |cached_rows: Option<Extent>| {
+        cached_rows.is_none().then(|| {
+            let extents = [(key, rows.clone())];
+            let fill = pages.send_extents(pages.cluster.info.id, &extents, Admission::Normal);
+            futures::FutureExt::now_or_never(fill).expect("a fill does not wait for an edit");
+            Extent::from_records(&["one", ""])
+        })
     };
-    futures::future::join(fill, add_first_row).await;
+    assert!(!pages.cache.edit_extent(key, Admission::Normal, false, add_first_row).await);
     assert_eq!(pages.cache.get_extent(key).await, Some(rows));
 }

@@ -251,7 +251,10 @@ impl PageMover {
             match partial_extent {
                 Some(extent) => {
                     let rows = offsets.into_iter().zip(records).collect();
-                    page_store.add_records(extent, rows, admission).await
+                    page_store.add_records(extent, rows, admission, Priority::Maintenance).await;
+                    if row_count < references.len() {
+                        page_store.record_incomplete_extent(key);
+                    }
                 }
                 None => page_store.insert_row_extent(pages, extent_index, records, admission).await,
             }

@@ -97,12 +97,10 @@ impl PageMover {
             }
             let admission = self.select_admission(pages, extent_index, is_live);
             let unread_count = offsets.len() - read_offsets.len();
+            let prune = |it: Option<_>| prune_extent(it?, offsets.clone(), &read_offsets, divisor);
             if unread_count * divisor >= offsets.len()
-                && let _guard = self.registry.pages.lock_extent(key).await
-                && let Some(extent) = cache.get_extent(key).await
-                && let Some(extent) = prune_extent(extent, offsets, &read_offsets, divisor)
+                && cache.edit_extent(key, admission, false, prune).await
             {
-                cache.insert_with_backpressure(key, extent, admission).await;
                 metrics::counter!("pennon_pruned_extents_total").increment(1);
             } else if !is_live {
                 cache.set_admission(key, admission);

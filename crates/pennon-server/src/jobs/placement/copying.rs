@@ -57,8 +57,8 @@ struct Pass {
     placement: TablePlacement,
     /// By shard.
     missing_extents: BTreeMap<u32, Vec<ShardExtent>>,
-    /// The extents of several shards, each with those of its shards that this node may lack.
-    partial_extents: Vec<(FragmentPages, ExtentShards, Vec<u32>)>,
+    /// The extents of several shards, of which this node may lack rows.
+    partial_extents: Vec<(FragmentPages, ExtentShards)>,
     /// Whether another reachable node may have some of them.
     has_source: bool,
 }
@@ -122,11 +122,12 @@ impl TableCopy<'_> {
                 for part in ShardExtent::new(pages, extent).list_missing_parts(cache) {
                     missing_extents.entry(part.shard_index).or_default().push(part);
                 }
-            } else if !requested_keys.contains(&key) && (self.is_warming || !cache.contains(key)) {
-                let mut shard_indexes = extent.list_shards();
-                shard_indexes.retain(|shard_index| shards.contains(shard_index));
-                source_shards.extend(&shard_indexes);
-                partial_extents.push((pages.clone(), extent, shard_indexes));
+            } else if !requested_keys.contains(&key)
+                && (self.is_warming || self.placer.pages.is_incomplete(key))
+            {
+                source_shards
+                    .extend(extent.runs.iter().map(|it| it.0).filter(|it| shards.contains(it)));
+                partial_extents.push((pages.clone(), extent));
             }
         }
         source_shards.extend(missing_extents.keys());
@@ -145,15 +146,13 @@ impl TableCopy<'_> {
             has_copied |= extents.iter().any(|it| self.placer.pages.cache.contains(it.key));
         }
         let copy_rows = async |index: usize| {
-            let (pages, extent, shard_indexes) = &pass.partial_extents[index];
-            let mut size_bytes = 0;
-            let has_room = || self.is_warming || self.placer.has_room(MAX_REPAIR_UTILIZATION);
-            for &index in shard_indexes.iter().filter(|_| has_room()) {
-                let (page_store, priority) = (&self.placer.pages, Priority::Prefetch);
-                size_bytes += page_store
-                    .copy_shard_rows(&pass.placement, pages, extent, index, priority)
-                    .await?;
+            let ((pages, extent), page_store) = (&pass.partial_extents[index], &self.placer.pages);
+            if !(self.is_warming || self.placer.has_room(MAX_REPAIR_UTILIZATION)) {
+                return Ok(false);
             }
+            let copy =
+                page_store.copy_shard_rows(&pass.placement, pages, extent, &[], Priority::Prefetch);
+            let size_bytes = copy.await?;
             self.placer.pages.copy_pacer.pace_bytes(size_bytes as u64).await;
             metrics::counter!("pennon_warmed_bytes_total").increment(size_bytes as u64);
             Result::Ok(size_bytes > 0)

@@ -64,15 +64,11 @@ pub fn warm_commit(
                     && let shards = ExtentShards::from_index(placement, &pages, extent_index)
                     && shards.has_several_shards()
                 {
-                    let mut shard_indexes = shards.list_shards();
-                    shard_indexes.retain(|index| placement.is_holder(*index, cluster.info.id));
-                    for index in shard_indexes {
-                        let priority = Priority::Prefetch;
-                        page_store
-                            .copy_shard_rows(placement, &pages, &shards, index, priority)
-                            .await
-                            .ok();
-                    }
+                    let priority = Priority::Prefetch;
+                    page_store
+                        .copy_shard_rows(placement, &pages, &shards, &[], priority)
+                        .await
+                        .ok();
                     return;
                 }
                 let mut holders = page_store.list_extent_replicas(table_id, &pages, extent_index);
