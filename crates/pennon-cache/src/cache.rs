@@ -105,11 +105,6 @@ impl PageCache {
         self.read_extent(key, ReadPriority::Background).await
     }
 
-    /// As [`Self::get_extent`], for a request that waits: it precedes maintenance, and counts as a use.
-    pub async fn get_awaited_extent(&self, key: ExtentKey) -> Option<Extent> {
-        self.read_extent(key, ReadPriority::Demand).await
-    }
-
     /// Whether reads have queued for the disk for so long that more would only add delay.
     pub fn is_disk_overloaded(&self) -> bool {
         self.disk.as_ref().is_some_and(|disk| disk.is_overloaded())

@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, pin::pin, sync::OnceLock, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
-use pennon_cache::Admission;
 use pennon_core::{ErrorKind, NodeId, Result, RowId, TablePlacement, Version};
 use pennon_proto::service::{FetchReply, FetchRequest, RowSelector, VersionSelector};
+use pennon_store::Priority;
 use pennon_transport::encode_message;
 
 use super::{
@@ -125,7 +125,7 @@ pub async fn fetch_from_other_shards(
     }
 }
 
-/// Stores and caches the missing rows of this node's shards that a load would not find on a peer.
+/// Stores the missing rows of this node's shards that a load would not find on a peer.
 pub async fn copy_own_rows(
     fetcher: &Fetcher,
     placement: &TablePlacement,
@@ -140,15 +140,23 @@ pub async fn copy_own_rows(
         return Ok(());
     }
     let rows: Vec<_> = positions.iter().map(|&position| references[position].clone()).collect();
-    let mut copy = pin!(pages.copy_missing_rows(placement, source, &rows).in_stage(Stage::Peer));
-    if tokio::time::timeout(MAX_FORWARDED_HIT_DURATION, &mut copy).await.is_err() {
-        permit.record_miss()?;
-        buffer.change_class(MemoryClass::Miss);
-        buffer.wait_for_load(copy).await;
-    }
+    metrics::counter!("pennon_shard_row_copies_total").increment(rows.len() as u64);
     let (chunk_row_count, _) = measure_chunk(&rows);
     for (rows, positions) in rows.chunks(chunk_row_count).zip(positions.chunks(chunk_row_count)) {
-        let values = pages.read_cached_rows(rows, Admission::Normal).await;
+        let mut read = pin!(async {
+            let mut values = vec![None; rows.len()];
+            let read = pages.read_rows_from_peers(placement, rows, &mut values, Priority::Demand);
+            read.in_stage(Stage::Peer).await;
+            values
+        });
+        let values = match tokio::time::timeout(MAX_FORWARDED_HIT_DURATION, &mut read).await {
+            Ok(values) => values,
+            Err(_) => {
+                permit.record_miss()?;
+                buffer.change_class(MemoryClass::Miss);
+                buffer.wait_for_load(read).await
+            }
+        };
         for (&position, value) in positions.iter().zip(values) {
             value.map_or(Ok(()), |row| buffer.store_row(position, &row))?;
         }

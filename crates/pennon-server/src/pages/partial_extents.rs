@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use futures::{StreamExt, future::join_all, stream};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{FileLocation, Fragment, NodeId, Result, ShardRuns, TablePlacement};
@@ -20,15 +20,17 @@ use super::{
 };
 use crate::runtime::MemoryClass;
 
-/// Beyond this, the set of incomplete extents starts again, and a fetch copies the rows that it lacks.
+/// Beyond this, the set of incomplete extents starts again. A fetch adds an extent that lacks its row.
 const MAX_INCOMPLETE_EXTENT_COUNT: usize = 1 << 16;
-const COPY_CONCURRENCY: usize = 8;
 /// The node that wrote a file of up to this age may still have rows that it has not distributed.
 const MAX_STAGED_FILE_AGE_MS: u64 = 120_000;
 
 /// Extents that may lack rows of this node's shards although they are cached. A repair completes them.
 #[derive(Default)]
 pub(super) struct IncompleteExtents(Mutex<HashSet<ExtentKey>>);
+
+/// The index of a row's shard, and whether the nodes that write the table may have staged the row.
+type RowSources = (u32, bool);
 
 /// The rows of an extent, by shard.
 pub struct ExtentShards {
@@ -168,7 +170,7 @@ impl PageStore {
         self.cache.edit_extent(key, admission, false, select_own_rows).await;
     }
 
-    /// Whether a missing row of this node's shards needs [`Self::copy_missing_rows`]. The load of
+    /// Whether a missing row of this node's shards needs [`Self::read_rows_from_peers`]. The load of
     /// any other finds every cached copy of its extent.
     pub fn needs_row_copy(
         &self,
@@ -192,71 +194,28 @@ impl PageStore {
         })
     }
 
-    /// Caches `rows`, and this node's other rows of the same extents, if a peer has them.
-    pub async fn copy_missing_rows(
-        &self,
-        placement: &TablePlacement,
-        source: &RowSource,
-        rows: &[RowReference],
-    ) {
-        let mut copies = BTreeMap::<_, (_, _, Vec<u32>)>::new();
-        for row in rows {
-            let row_id = row.fragment.row_ids.get_row_id(row.offset).unwrap_or_default();
-            for pages in source.iter_pages(&row.fragment) {
-                let extent_index = pages.layout.get_extent_index(row.offset);
-                let key = pages.layout.get_extent_key(extent_index);
-                let copy = copies.entry(key).or_insert((pages, extent_index, Vec::new()));
-                copy.2.push(placement.get_shard_index(row_id));
-            }
-        }
-        metrics::counter!("pennon_shard_row_copies_total").increment(copies.len() as u64);
-        let copy = async |(pages, extent_index, shard_indexes): (_, _, Vec<u32>)| {
-            let shards = ExtentShards::from_index(placement, &pages, extent_index);
-            let copy =
-                self.copy_shard_rows(placement, &pages, &shards, &shard_indexes, Priority::Demand);
-            // The caller loads what is still missing.
-            copy.await.ok();
-        };
-        stream::iter(copies.into_values()).for_each_concurrent(COPY_CONCURRENCY, copy).await;
-    }
-
-    /// Copies the rows that this node lacks of an extent: those of all its shards, so that the extent
-    /// is rewritten once, and those of `added_shards`. Returns their bytes. It fails if a row is still
-    /// missing that a node which did not answer may have.
+    /// Copies the rows of this node's shards that it lacks of an extent, all at once, so that the extent
+    /// is rewritten once. Returns their bytes. It fails if a row is still missing that a node which did
+    /// not answer may have.
     pub async fn copy_shard_rows(
         &self,
         placement: &TablePlacement,
         pages: &FragmentPages,
         shards: &ExtentShards,
-        added_shards: &[u32],
-        priority: Priority,
     ) -> Result<usize> {
-        let (key, start, own_id) =
-            (shards.extent.get_key(), shards.extent.offsets.start, self.cluster.info.id);
-        let is_copied = |index| added_shards.contains(&index) || placement.is_holder(index, own_id);
-        let runs = shards.runs.iter().filter(|run| is_copied(run.0));
+        let (key, start) = (shards.extent.get_key(), shards.extent.offsets.start);
+        let (own_id, priority) = (self.cluster.info.id, Priority::Prefetch);
+        let runs = shards.runs.iter().filter(|run| placement.is_holder(run.0, own_id));
         let mut rows: Vec<_> = runs.flat_map(|run| run.1.clone().map(|it| (run.0, it))).collect();
         let size_bytes = 3 * rows.len() * estimate_row_bytes(&pages.fragment);
         let _memory = self.reserve_load(MemoryClass::PeerLoad, size_bytes, priority).await?;
-        let cached_rows = match priority {
-            Priority::Demand => self.cache.get_awaited_extent(key).await,
-            _ => self.cache.get_extent(key).await,
-        };
-        if let Some(cached_rows) = cached_rows {
+        if let Some(cached_rows) = self.cache.get_extent(key).await {
             rows.retain(|it| cached_rows.get_record(it.1 - start).is_some_and(|it| it.is_empty()));
         }
         let may_be_staged = self.may_be_staged(&pages.fragment);
-        let list_sources = |shard_index| {
-            let mut node_ids = self.list_peers(placement, shard_index);
-            if may_be_staged {
-                let writer_ids = self.list_peers(placement, 0).into_iter();
-                node_ids
-                    .splice(0..0, writer_ids.filter(|id| !placement.is_holder(shard_index, *id)));
-            }
-            node_ids
-        };
-        let addresses: Vec<_> = rows.iter().map(|row| (row.0, (key, row.1 - start))).collect();
-        let (records, result) = self.read_peer_records(&addresses, list_sources, priority).await;
+        let addresses: Vec<_> =
+            rows.iter().map(|row| ((row.0, may_be_staged), (key, row.1 - start))).collect();
+        let (records, result) = self.read_peer_records(placement, &addresses, priority).await;
         let rows: Vec<_> =
             rows.iter().zip(records).filter_map(|(row, record)| Some((row.1, record?))).collect();
         let size_bytes = rows.iter().map(|row| row.1.len()).sum();
@@ -271,35 +230,41 @@ impl PageStore {
         result.map(|()| size_bytes)
     }
 
-    /// Sets each of `values` that is `None`, if a node of its row's shard has that row cached.
+    /// Sets each of `values` that is `None`, if a node of its row's shard has that row cached. For a
+    /// fetch, it also asks the node that may have staged the row, and leaves the extent to a repair.
     pub async fn read_rows_from_peers(
         &self,
         placement: &TablePlacement,
         references: &[RowReference],
         values: &mut [Option<Bytes>],
+        priority: Priority,
     ) {
         let missing_rows = references.iter().zip(&*values).filter(|row| row.1.is_none());
         let rows: Vec<_> = missing_rows.map(|row| row.0.clone()).collect();
-        let mut addresses = Vec::new();
+        let (is_fetch, mut addresses) = (priority == Priority::Demand, Vec::new());
         for row in &rows {
             let row_id = row.fragment.row_ids.get_row_id(row.offset).unwrap_or_default();
-            let shard_index = placement.get_shard_index(row_id);
-            addresses.extend(row.get_addresses().iter().map(|address| (shard_index, *address)));
+            let sources =
+                (placement.get_shard_index(row_id), is_fetch && self.may_be_staged(&row.fragment));
+            addresses.extend(row.get_addresses().iter().map(|address| (sources, *address)));
         }
-        let list_sources = |shard_index| self.list_peers(placement, shard_index);
         // The caller loads what is still missing.
-        let (records, _) =
-            self.read_peer_records(&addresses, list_sources, Priority::Maintenance).await;
+        let (records, _) = self.read_peer_records(placement, &addresses, priority).await;
+        for ((_, (key, _)), record) in addresses.iter().zip(&records).filter(|_| is_fetch) {
+            if record.is_some() && self.cache.contains(*key) {
+                self.record_incomplete_extent(*key);
+            }
+        }
         let missing_values = values.iter_mut().filter(|value| value.is_none());
         missing_values.zip(assemble_rows(&rows, records)).for_each(|(value, row)| *value = row);
     }
 
-    /// Asks the sources of each record's shard in turn. The error is that of a source of a record that
-    /// no other has.
+    /// Asks the sources of each record in turn. The error is that of a source of a record that no other
+    /// has.
     async fn read_peer_records(
         &self,
-        addresses: &[(u32, RecordAddress)],
-        list_sources: impl Fn(u32) -> Vec<NodeId>,
+        placement: &TablePlacement,
+        addresses: &[(RowSources, RecordAddress)],
         priority: Priority,
     ) -> (Vec<Option<Bytes>>, Result<()>) {
         let (mut records, mut source_ids) = (vec![None; addresses.len()], BTreeMap::new());
@@ -309,7 +274,7 @@ impl PageStore {
             for position in (0..records.len()).filter(|position| records[*position].is_none()) {
                 let node_ids = source_ids
                     .entry(addresses[position].0)
-                    .or_insert_with_key(|it| list_sources(*it));
+                    .or_insert_with_key(|it| self.list_sources(placement, *it));
                 if let Some(node_id) = node_ids.get(attempt_index) {
                     positions_by_node.entry(*node_id).or_default().push(position);
                 }
@@ -333,6 +298,16 @@ impl PageStore {
         }
         failures.retain(|(_, positions)| positions.iter().any(|it| records[*it].is_none()));
         (records, failures.pop().map_or(Ok(()), |(error, _)| Err(error)))
+    }
+
+    fn list_sources(&self, placement: &TablePlacement, sources: RowSources) -> Vec<NodeId> {
+        let (shard_index, may_be_staged) = sources;
+        let mut node_ids = self.list_peers(placement, shard_index);
+        if may_be_staged {
+            let writer_ids = self.list_peers(placement, 0).into_iter();
+            node_ids.splice(0..0, writer_ids.filter(|id| !placement.is_holder(shard_index, *id)));
+        }
+        node_ids
     }
 
     /// The other reachable nodes that hold a shard. The responsive ones come first, in their order.

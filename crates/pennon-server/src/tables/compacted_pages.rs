@@ -236,7 +236,9 @@ impl PageMover {
         let mut rows = page_store.read_cached_rows(&references, Admission::Scan).await;
         // A cold fragment would cost requests for each of its extents.
         if let Some(placement) = shard_map.as_ref().filter(|_| rows.iter().any(Option::is_some)) {
-            page_store.read_rows_from_peers(placement, &references, &mut rows).await;
+            page_store
+                .read_rows_from_peers(placement, &references, &mut rows, Priority::Maintenance)
+                .await;
         }
         let row_count = rows.iter().flatten().count();
         let is_fetched = self.table.fetch_count.load(Relaxed) > 0;

@@ -187,7 +187,9 @@ impl<'a> ChunkReader<'a> {
         let (pages, references) = (&self.tables.pages, self.reference_rows(rows));
         let mut values = pages.read_cached_rows(&references, Admission::Scan).await;
         if let Some(placement) = self.tables.cluster.find_shard_map(self.source.table_id) {
-            pages.read_rows_from_peers(&placement, &references, &mut values).await;
+            pages
+                .read_rows_from_peers(&placement, &references, &mut values, Priority::Maintenance)
+                .await;
         }
         values
     }

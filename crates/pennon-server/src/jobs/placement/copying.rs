@@ -8,7 +8,6 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{ClusterMetadata, NodeId, Result, TablePlacement, encoding::Packed};
-use pennon_store::Priority;
 use pennon_transport::{decode_message, encode_message};
 use rand::seq::SliceRandom;
 
@@ -150,8 +149,7 @@ impl TableCopy<'_> {
             if !(self.is_warming || self.placer.has_room(MAX_REPAIR_UTILIZATION)) {
                 return Ok(false);
             }
-            let copy =
-                page_store.copy_shard_rows(&pass.placement, pages, extent, &[], Priority::Prefetch);
+            let copy = page_store.copy_shard_rows(&pass.placement, pages, extent);
             let size_bytes = copy.await?;
             self.placer.pages.copy_pacer.pace_bytes(size_bytes as u64).await;
             metrics::counter!("pennon_warmed_bytes_total").increment(size_bytes as u64);

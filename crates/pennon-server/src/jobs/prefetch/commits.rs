@@ -64,11 +64,7 @@ pub fn warm_commit(
                     && let shards = ExtentShards::from_index(placement, &pages, extent_index)
                     && shards.has_several_shards()
                 {
-                    let priority = Priority::Prefetch;
-                    page_store
-                        .copy_shard_rows(placement, &pages, &shards, &[], priority)
-                        .await
-                        .ok();
+                    page_store.copy_shard_rows(placement, &pages, &shards).await.ok();
                     return;
                 }
                 let mut holders = page_store.list_extent_replicas(table_id, &pages, extent_index);
