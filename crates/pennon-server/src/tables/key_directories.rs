@@ -73,11 +73,13 @@ impl KeyDirectories {
         }
     }
 
-    /// Makes the pages outlast rows. Without one of them, a lookup reads every run of its directory.
+    /// Makes the directories and their runs outlast rows. Without a page of a directory, a lookup reads
+    /// each of its runs. Without a run, commits wait for the store.
     pub fn protect_pages(&self, cache: &PageCache) {
         let list = self.0.lock().list.clone();
         for directory in list.iter().flat_map(|list| list.iter()) {
-            directory.iter_extent_keys().for_each(|key| cache.protect_extent(key));
+            let keys = directory.iter_extent_keys().chain(directory.iter_run_keys());
+            keys.for_each(|key| cache.protect_extent(key));
         }
     }
 
