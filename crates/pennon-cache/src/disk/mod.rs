@@ -3,6 +3,7 @@
 //! Readers take no lock on a region. If it is reused during a read, the checksums fail, and the
 //! reader looks the extent up again. A failing disk causes misses, never errors.
 
+mod batch;
 mod buffers;
 mod device;
 mod format;
@@ -27,6 +28,7 @@ use std::time::Instant;
 use pennon_core::{Result, error};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use self::batch::{BatchWriter, compute_buffer_bytes};
 use self::buffers::ARENA_BYTES;
 use self::device::Device;
 use self::format::PAGE_BYTES;
@@ -37,7 +39,7 @@ use self::reader::Reader;
 pub(crate) use self::runs::RecordRun;
 pub(crate) use self::write_queue::WritePriority;
 use self::write_queue::WriteQueue;
-use self::writer::{BATCH_PAGE_COUNT, Command, Writer, compute_capacity_bytes};
+use self::writer::{Command, Writer, compute_capacity_bytes};
 use crate::policy::Queue;
 use crate::recent_evictions::RecentEvictions;
 use crate::threads::ThreadSupervisor;
@@ -65,6 +67,7 @@ struct Shared {
     index: Index,
     counters: Counters,
     stalls: stall::Stalls,
+    last_read: pacer::LastRead,
     recent_evictions: RecentEvictions,
 }
 
@@ -95,6 +98,7 @@ pub(crate) struct DiskTier {
     /// `write_queue` bounds this queue.
     commands: mpsc::Sender<Command>,
     write_queue: WriteQueue,
+    write_buffer_bytes: usize,
     writer_thread: Option<JoinHandle<()>>,
 }
 
@@ -126,9 +130,11 @@ impl DiskTier {
             index,
             counters: Counters::default(),
             stalls: Default::default(),
+            last_read: Default::default(),
             recent_evictions: RecentEvictions::new(),
         });
-        let writer = Writer::new(shared.clone(), recovery::recover_regions(&shared));
+        let batch_writer = BatchWriter::new(shared.clone(), threads.clone(), config.memory_bytes);
+        let writer = Writer::new(shared.clone(), batch_writer, recovery::recover_regions(&shared));
         let (commands, receiver) = mpsc::channel();
         let writer_thread = threads.spawn_thread("cache-write", || writer.run_commands(receiver));
         Ok(Some(Arc::new(Self {
@@ -137,6 +143,7 @@ impl DiskTier {
             shared,
             commands,
             write_queue: WriteQueue::new(config.memory_bytes),
+            write_buffer_bytes: compute_buffer_bytes(config.memory_bytes),
             writer_thread: Some(
                 writer_thread.map_err(|cause| {
                     error!(Internal, "cannot start the cache's thread: {cause}")
@@ -245,8 +252,7 @@ impl DiskTier {
     /// The memory of the index, and of the write queue and the buffer pool when they are full.
     pub fn get_memory_bytes(&self) -> u64 {
         self.shared.index.get_size_bytes()
-            + (self.write_queue.get_max_bytes() + BATCH_PAGE_COUNT * PAGE_BYTES + ARENA_BYTES)
-                as u64
+            + (self.write_queue.get_max_bytes() + self.write_buffer_bytes + ARENA_BYTES) as u64
     }
 
     pub fn get_statistics(&self) -> CacheStatistics {

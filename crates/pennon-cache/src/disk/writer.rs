@@ -1,4 +1,4 @@
-//! The thread that writes the cache file: it puts extents into holes, evicts, and saves tables.
+//! The thread that manages the cache file: it puts extents into holes, evicts, and saves tables.
 //! It copies a region only if no hole is large enough although the extents fit.
 
 use std::collections::{BTreeSet, HashSet};
@@ -10,17 +10,13 @@ use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::Shared;
+use super::batch::{BATCH_PAGE_COUNT, Batch, BatchExtent, BatchWriter, Source};
 use super::device::PageBuffer;
-use super::format::{
-    Layout, PAGE_BYTES, RegionTable, TableEntry, count_extent_pages, encode_extent,
-};
+use super::format::{Layout, PAGE_BYTES, RegionTable, TableEntry, count_extent_pages};
 use super::index::{Index, Location};
-use super::pacer::Pacer;
 use crate::ExtentKey;
 use crate::policy::Queue;
 
-/// The most pages that are encoded before they are written.
-pub(super) const BATCH_PAGE_COUNT: usize = 320;
 /// Small extents start in a hole of this size if there is one, so that they share a write.
 const MIN_RUN_PAGE_COUNT: u64 = 32;
 /// The share of the regions that extents can fill with no eviction for lack of a large hole.
@@ -51,14 +47,6 @@ pub(super) enum Command {
 /// The keys that were written to a region. The index says which still are there.
 pub(super) type RegionKeys = Vec<ExtentKey>;
 
-/// One copy of an extent: queued, or at `first_page`.
-struct Source {
-    key: ExtentKey,
-    nonce: u64,
-    first_page: Option<u64>,
-    layout: Layout,
-}
-
 /// One of the regions is the spare.
 pub(super) fn compute_capacity_bytes(index: &Index, region_count: usize) -> u64 {
     let region_bytes = count_extent_pages(index.region_page_count) as usize * PAGE_BYTES;
@@ -78,18 +66,18 @@ pub(super) struct Writer {
     next_table_id: usize,
     allocation_failed_at: Option<Instant>,
     copy_credit_page_count: u64,
-    pacer: Pacer,
-    /// Consecutive pages of one region that are not yet written, from `batch_first_page`.
-    batch: PageBuffer,
-    batch_first_page: u64,
-    batch_page_count: usize,
-    /// The extents in the batch, each with its new pages and its share of the write queue.
-    batch_extents: Vec<(Source, Range<u64>, Option<OwnedSemaphorePermit>)>,
+    /// It is not yet started.
+    batch: Batch,
+    batch_writer: BatchWriter,
 }
 
 impl Writer {
     /// `regions` has `None` for each region without a valid table.
-    pub fn new(shared: Arc<Shared>, regions: Vec<Option<RegionKeys>>) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        batch_writer: BatchWriter,
+        regions: Vec<Option<RegionKeys>>,
+    ) -> Self {
         let region_size = count_extent_pages(shared.index.region_page_count).into();
         let empty_region = shared.index.holes.lock().allocate_range(region_size, 0);
         Self {
@@ -104,11 +92,8 @@ impl Writer {
             next_table_id: 0,
             allocation_failed_at: None,
             copy_credit_page_count: 0,
-            pacer: Pacer::default(),
-            batch: PageBuffer::new(BATCH_PAGE_COUNT),
-            batch_first_page: 0,
-            batch_page_count: 0,
-            batch_extents: Vec::new(),
+            batch: Batch::default(),
+            batch_writer,
         }
     }
 
@@ -117,7 +102,7 @@ impl Writer {
         let mut saved_at = Instant::now();
         loop {
             let command = commands.try_recv().or_else(|_| {
-                self.write_batch();
+                self.start_batch();
                 commands.recv_timeout(TABLE_SAVE_INTERVAL.saturating_sub(saved_at.elapsed()))
             });
             match command {
@@ -150,14 +135,11 @@ impl Writer {
             Source { key, nonce, first_page: None, layout: Layout::new(extent.get_offsets()) };
         let page_count = source.layout.get_allocated_page_count().into();
         let Some(pages) = self.make_room(queue, page_count) else {
-            return self.drop_extent(&source);
+            return source.drop_extent(&self.shared);
         };
         let max_credit = MAX_CREDIT_REGION_COUNT * u64::from(self.shared.index.region_page_count);
         self.copy_credit_page_count = max_credit.min(self.copy_credit_page_count + page_count);
-        self.append_extent(source, pages, Some(permit), |_, buffer| {
-            encode_extent(&extent, key, nonce, buffer);
-            Ok(())
-        });
+        self.append_extent(BatchExtent { source, pages, queued: Some((extent, permit)) });
     }
 
     /// Allocates pages for an extent of `queue`. It grows the file first, and then evicts or copies.
@@ -215,7 +197,7 @@ impl Writer {
 
     fn allocate_pages(&self, page_count: u64) -> Option<Range<u64>> {
         let mut holes = self.shared.index.holes.lock();
-        let batch_end = self.batch_first_page + self.batch_page_count as u64;
+        let batch_end = self.batch.get_end_page();
         let next_pages = batch_end..batch_end + page_count;
         if page_count < MIN_RUN_PAGE_COUNT && holes.take_range(next_pages.clone()) {
             return Some(next_pages);
@@ -280,7 +262,7 @@ impl Writer {
     /// Moves the region's extents into other holes, and into the region `spare_id`. Those that fit
     /// nowhere are evicted.
     fn empty_region(&mut self, id: usize, spare_id: Option<usize>) {
-        self.write_batch();
+        self.finish_batches();
         let (shared, entries) = (self.shared.clone(), self.list_extents(id));
         let (index, region_pages) = (&shared.index, shared.index.get_extent_pages(id));
         let mut holes = index.holes.lock();
@@ -300,99 +282,43 @@ impl Writer {
             let source =
                 Source { key: ExtentKey(key), nonce, first_page: Some(first_page), layout };
             let Some(pages) = pages else {
-                self.drop_extent(&source);
+                source.drop_extent(&shared);
                 continue;
             };
             let page_count = pages.end - pages.start;
             self.copy_credit_page_count = self.copy_credit_page_count.saturating_sub(page_count);
             shared.counters.copied_bytes.fetch_add(page_count * PAGE_BYTES as u64, Relaxed);
-            // Checksums do not depend on the position, so pages are copied as they are.
-            self.append_extent(source, pages, None, |pacer, buffer| {
-                let read_count = &shared.counters.read_count;
-                pacer.transfer_chunks(first_page, buffer, read_count, |page, chunk| {
-                    shared.device.read_pages(page, chunk)
-                })
-            });
+            self.append_extent(BatchExtent { source, pages, queued: None });
         }
         self.written_region_ids.insert(id);
         self.save_tables(0);
     }
 
-    /// Adds the pages that `fill` produces to the batch, or drops the extent.
-    fn append_extent(
-        &mut self,
-        source: Source,
-        pages: Range<u64>,
-        permit: Option<OwnedSemaphorePermit>,
-        fill: impl FnOnce(&mut Pacer, &mut [u8]) -> std::io::Result<()>,
-    ) {
-        let page_count = source.layout.get_page_count() as usize;
-        if pages.start != self.batch_first_page + self.batch_page_count as u64
-            || self.batch_page_count + page_count > BATCH_PAGE_COUNT
+    fn append_extent(&mut self, extent: BatchExtent) {
+        let page_count = extent.source.layout.get_page_count() as usize;
+        if extent.pages.start != self.batch.get_end_page()
+            || self.batch.page_count + page_count > BATCH_PAGE_COUNT
         {
-            self.write_batch();
-            self.batch_first_page = pages.start;
+            self.start_batch();
+            self.batch.first_page = extent.pages.start;
         }
-        if page_count * PAGE_BYTES > self.batch.len() {
-            self.batch = PageBuffer::new(page_count);
-        }
-        let buffer =
-            &mut self.batch[self.batch_page_count * PAGE_BYTES..][..page_count * PAGE_BYTES];
-        if let Err(cause) = fill(&mut self.pacer, buffer) {
-            self.shared.report_error("read", &cause);
-            self.shared.index.holes.lock().free_range(pages);
-            return self.drop_extent(&source);
-        }
-        self.batch_page_count += page_count;
-        self.batch_extents.push((source, pages, permit));
+        self.batch.page_count += page_count;
+        self.batch.extents.push(extent);
     }
 
-    /// Writes the batch, and only then points the index at it.
-    fn write_batch(&mut self) {
-        let shared = &*self.shared;
-        let result = self.pacer.transfer_chunks(
-            self.batch_first_page,
-            &mut self.batch[..self.batch_page_count * PAGE_BYTES],
-            &shared.counters.read_count,
-            |page, chunk| shared.write_pages(page, chunk),
-        );
-        self.batch_first_page += std::mem::take(&mut self.batch_page_count) as u64;
-        if self.batch.len() > BATCH_PAGE_COUNT * PAGE_BYTES {
-            self.batch = PageBuffer::new(BATCH_PAGE_COUNT);
-        }
-        for (source, pages, _permit) in std::mem::take(&mut self.batch_extents) {
-            let (key, first_page, mut is_stored) = (source.key, pages.start, false);
-            match result {
-                Ok(()) => shared.index.update_entry(key, |mut entry| {
-                    if let Some(entry) = entry.as_mut().filter(|it| it.nonce == source.nonce) {
-                        entry.location = Location::Stored { first_page, layout: source.layout };
-                        is_stored = true;
-                    }
-                    entry
-                }),
-                Err(_) => self.drop_extent(&source),
-            }
-            if is_stored {
-                let id = shared.index.get_region_id(first_page);
-                self.region_keys[id].push(key);
-                self.written_region_ids.insert(id);
-            } else {
-                shared.index.holes.lock().free_range(pages);
-            }
-        }
+    fn start_batch(&mut self) {
+        let next_batch = Batch { first_page: self.batch.get_end_page(), ..Batch::default() };
+        self.batch_writer.start_batch(std::mem::replace(&mut self.batch, next_batch));
     }
 
-    fn drop_extent(&self, source: &Source) {
-        let counters = &self.shared.counters;
-        let counter = if source.first_page.is_some() {
-            &counters.eviction_count
-        } else {
-            &counters.skipped_write_count
-        };
-        counter.fetch_add(
-            self.shared.index.remove_copy(source.key, source.nonce, source.first_page).into(),
-            Relaxed,
-        );
+    /// Afterwards `region_keys` has every stored extent.
+    fn finish_batches(&mut self) {
+        self.start_batch();
+        for (key, first_page) in self.batch_writer.finish_batches() {
+            let id = self.shared.index.get_region_id(first_page);
+            self.region_keys[id].push(key);
+            self.written_region_ids.insert(id);
+        }
     }
 
     fn list_extents(&mut self, id: usize) -> Vec<TableEntry> {
@@ -422,7 +348,7 @@ impl Writer {
     /// Saves the tables of the regions with new extents, and `max_count` other out-of-date ones in
     /// turn.
     fn save_tables(&mut self, max_count: usize) {
-        self.write_batch();
+        self.finish_batches();
         std::mem::take(&mut self.written_region_ids).into_iter().for_each(|id| self.save_table(id));
         let shared = self.shared.clone();
         let is_dirty = |id: &usize| shared.index.regions[*id].is_dirty.load(Relaxed);
