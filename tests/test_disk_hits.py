@@ -33,8 +33,8 @@ def test_restarted_node_answers_from_its_disk(tmp_path: Path) -> None:
         with start_node(stopped_node) as node:
             table = pennon.connect(cluster.url, cluster.api_key).open_table("t")
             random = np.random.default_rng(1)
-            # The last size exceeds one frame of the transport.
-            for row_count in [1, 10, 30, 300] * 10:
+            # The last two sizes exceed one frame of the transport, and the limit of a disk hit.
+            for row_count in [1, 10, 30, 120, 600] * 10:
                 ids = random.integers(1, ROW_COUNT - 1, row_count).tolist()
                 ids += [ids[0], ids[0] + 1]
                 columns = random.permutation(["id", "text", "value"])[: 1 + ids[0] % 3].tolist()

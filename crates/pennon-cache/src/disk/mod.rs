@@ -29,7 +29,6 @@ use pennon_core::{Result, error};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use self::batch::{BatchWriter, compute_buffer_bytes};
-use self::buffers::ARENA_BYTES;
 use self::device::Device;
 use self::format::PAGE_BYTES;
 use self::index::{Index, Location};
@@ -138,7 +137,7 @@ impl DiskTier {
         let (commands, receiver) = mpsc::channel();
         let writer_thread = threads.spawn_thread("cache-write", || writer.run_commands(receiver));
         Ok(Some(Arc::new(Self {
-            reader: Reader::new(shared.device.clone(), config.use_io_uring, threads.clone()),
+            reader: Reader::new(shared.device.clone(), config, threads.clone()),
             load: ReadLoad::new(Instant::now()),
             shared,
             commands,
@@ -252,7 +251,9 @@ impl DiskTier {
     /// The memory of the index, and of the write queue and the buffer pool when they are full.
     pub fn get_memory_bytes(&self) -> u64 {
         self.shared.index.get_size_bytes()
-            + (self.write_queue.get_max_bytes() + self.write_buffer_bytes + ARENA_BYTES) as u64
+            + (self.write_queue.get_max_bytes()
+                + self.write_buffer_bytes
+                + self.reader.buffers.get_size_bytes()) as u64
     }
 
     pub fn get_statistics(&self) -> CacheStatistics {

@@ -19,6 +19,7 @@ use super::buffers::{BufferPool, ReadBuffer};
 use super::device::Device;
 use super::pread::PreadPool;
 use super::ring::Ring;
+use crate::CacheConfig;
 use crate::threads::ThreadSupervisor;
 
 const FALLBACK_THREAD_COUNT: usize = 32;
@@ -59,11 +60,11 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    pub fn new(device: Arc<Device>, use_io_uring: bool, threads: ThreadSupervisor) -> Self {
+    pub fn new(device: Arc<Device>, config: &CacheConfig, threads: ThreadSupervisor) -> Self {
         let create_pool = |count| PreadPool::new(device.clone(), count, threads.clone());
         Self {
-            buffers: BufferPool::new(),
-            use_io_uring,
+            buffers: BufferPool::new(config.memory_bytes),
+            use_io_uring: config.use_io_uring,
             rings: RwLock::default(),
             fallback_pool: Arc::new(create_pool(FALLBACK_THREAD_COUNT)),
             background_pool: create_pool(BACKGROUND_THREAD_COUNT),

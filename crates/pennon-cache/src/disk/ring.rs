@@ -16,7 +16,7 @@ use io_uring::{EnterFlags, IoUring, opcode, squeue, types};
 use tokio::io::{Interest, unix::AsyncFd};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use super::buffers::{BufferPool, ReadBuffer};
+use super::buffers::BufferPool;
 use super::device::Device;
 use super::format::PAGE_BYTES;
 use super::reader::Batch;
@@ -53,7 +53,8 @@ impl Ring {
         };
         ring.submitter().register_eventfd(eventfd.as_raw_fd())?;
         // SAFETY: `registered_buffers` keeps the arena allocated for as long as the ring exists.
-        let registration = unsafe { ring.submitter().register_buffers(&[buffers.get_arena()]) };
+        let registration =
+            unsafe { ring.submitter().register_buffers(&[buffers.get_registered_range()]) };
         Ok(Self {
             ring,
             // SAFETY: an `OwnedFd` keeps one descriptor open until it is dropped.
@@ -102,8 +103,8 @@ impl Ring {
         for (index, read) in (0..).zip(&mut batch.reads) {
             let (address, size_bytes) = (read.buffer.as_mut_ptr(), read.buffer.len() as u32);
             let offset = read.first_page * PAGE_BYTES as u64;
-            let entry = match (&read.buffer, &self.registered_buffers) {
-                (ReadBuffer::Slot(_), Some(_)) => {
+            let entry = match &self.registered_buffers {
+                Some(buffers) if buffers.is_in_registered_range(&read.buffer) => {
                     opcode::ReadFixed::new(file, address, size_bytes, 0).offset(offset).build()
                 }
                 _ => opcode::Read::new(file, address, size_bytes).offset(offset).build(),

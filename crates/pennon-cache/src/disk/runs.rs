@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 
 use super::DiskTier;
-use super::buffers::{ReadBuffer, SLOT_BYTES};
+use super::buffers::ReadBuffer;
 use super::format::{PAGE_BYTES, RecordOffsets, RecordSpan, decode_records};
 use super::index::Location;
 use super::load::PendingReads;
@@ -17,6 +17,8 @@ use crate::{Extent, ExtentKey};
 
 /// A read is repeated this often if its extent has moved meanwhile.
 const MAX_READ_ATTEMPT_COUNT: usize = 3;
+/// A buffer of up to this size is mostly padding and other records, so an extent does not keep it.
+const MAX_COPIED_BYTES: usize = 3 * PAGE_BYTES;
 
 /// Consecutive records of an extent.
 pub(crate) struct RecordRun {
@@ -82,7 +84,9 @@ impl RecordRun {
         match self.state {
             RunState::Absent | RunState::Stored { .. } => None,
             RunState::Queued(extent) => Some(extent),
-            RunState::Read(buffer, offsets) if buffer.len() > SLOT_BYTES => {
+            RunState::Read(buffer @ ReadBuffer::Heap(_), offsets)
+                if buffer.len() > MAX_COPIED_BYTES =>
+            {
                 Some(Extent::new(Bytes::from_owner(buffer), offsets.into_vec()))
             }
             RunState::Read(buffer, offsets) => {

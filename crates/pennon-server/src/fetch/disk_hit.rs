@@ -12,8 +12,10 @@ use crate::{
     runtime::{MemoryClass, rpc_threads},
 };
 
-/// The reply then fits in one frame, whose memory the transport accounts for.
-pub const MAX_DISK_HIT_BYTES: usize = pennon_transport::FRAME_PAYLOAD_BYTES / 16 * 15;
+/// Such a reply fits in one frame, whose memory the transport accounts for.
+pub const MAX_UNRESERVED_REPLY_BYTES: usize = pennon_transport::FRAME_PAYLOAD_BYTES / 16 * 15;
+/// Bounds the reads that one fetch queues ahead of those of others, and the time of their checksums.
+pub const MAX_DISK_HIT_BYTES: usize = 2 << 20;
 
 /// Located rows. It needs no lock on the table, because pages are immutable.
 pub struct DiskHit {
@@ -48,7 +50,8 @@ impl Fetcher {
         }
         let _expected_result = rpc_threads::start_disk_hit();
         let size_bytes = hit.disk_read.get_size_bytes();
-        let _reservation = self.runtime.memory.try_reserve(MemoryClass::Reply, size_bytes).ok()?;
+        let mut reservation =
+            self.runtime.memory.try_reserve(MemoryClass::Reply, size_bytes).ok()?;
         let encode_reply = |rows: &[&[u8]]| {
             let row_ids = hit.located_rows.iter().map(|row| row.map(|row| row.0));
             // An empty record stands for a row that was pruned from its extent.
@@ -58,6 +61,15 @@ impl Fetcher {
                 })
             })
         };
-        cache.read_located_records(&hit.addresses, hit.disk_read, encode_reply).await?
+        let mut reply =
+            cache.read_located_records(&hit.addresses, hit.disk_read, encode_reply).await??;
+        if let Ok(body) = &mut reply
+            && body.get_size() > MAX_UNRESERVED_REPLY_BYTES
+        {
+            reservation.shrink_to(body.get_size());
+            let last_part = body.parts.pop().unwrap_or_default();
+            body.parts.push(reservation.attach(last_part));
+        }
+        Some(reply)
     }
 }

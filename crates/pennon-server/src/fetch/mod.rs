@@ -35,7 +35,7 @@ pub use self::batches::EncodedBatch;
 pub use self::fairness::Tenant;
 use self::{
     backlog::BacklogPacer,
-    disk_hit::{DiskHit, MAX_DISK_HIT_BYTES},
+    disk_hit::{DiskHit, MAX_DISK_HIT_BYTES, MAX_UNRESERVED_REPLY_BYTES},
     limits::FetchLimits,
     reply::{OmittedRows, ReplySchemas},
 };
@@ -301,7 +301,7 @@ impl Fetcher {
                 return None;
             }
             // The transport accounts for a reply of one frame.
-            let reservation = (size_bytes > MAX_DISK_HIT_BYTES)
+            let reservation = (size_bytes > MAX_UNRESERVED_REPLY_BYTES)
                 .then(|| self.runtime.memory.try_reserve(MemoryClass::Reply, size_bytes));
             let reservation = reservation.transpose().ok()?;
             let mut reply = assemblies.with_rows(rows, |rows| {
