@@ -13,7 +13,7 @@ use crate::{Admission, ExtentKey};
 
 /// Bounds the buffers of one `read_records` call, and its share of the disk's queue.
 const MAX_PARALLEL_READ_COUNT: usize = 256;
-/// A read of this many consecutive records is taken for a scan.
+/// A read of this many records, with few gaps, is taken for a scan.
 const MIN_SCAN_RECORD_COUNT: usize = 16;
 
 type Request = (ExtentKey, u32);
@@ -37,7 +37,7 @@ pub struct DiskRead {
 }
 
 impl DiskRead {
-    /// Consecutive records share a run.
+    /// Records that are consecutive, or close on the disk, share a run.
     fn new(
         disk: &DiskTier,
         requests: &[Request],
@@ -49,15 +49,21 @@ impl DiskRead {
         let is_adjacent = |left: &usize, right: &usize| {
             requests[*left].0 == requests[*right].0 && requests[*right].1 - requests[*left].1 <= 1
         };
-        let mut runs = Vec::with_capacity(positions.len());
+        let mut runs = Vec::<RecordRun>::with_capacity(positions.len());
         let mut run_ranges = Vec::<Range<usize>>::with_capacity(positions.len());
         for chunk in positions.chunk_by(is_adjacent) {
             let ((key, first_index), (_, last_index)) =
                 (requests[chunk[0]], requests[chunk[chunk.len() - 1]]);
             let records = first_index..last_index.saturating_add(1);
-            runs.push(disk.locate_run(key, Some(records), priority));
-            let start = run_ranges.last().map_or(0, |range| range.end);
-            run_ranges.push(start..start + chunk.len());
+            let run = disk.locate_run(key, Some(records), priority);
+            let mut start = run_ranges.last().map_or(0, |range| range.end);
+            let end = start + chunk.len();
+            if runs.last_mut().is_some_and(|last_run| last_run.try_merge(&run)) {
+                start = run_ranges.pop().map_or(start, |range| range.start);
+            } else {
+                runs.push(run);
+            }
+            run_ranges.push(start..end);
         }
         Self { positions, runs, run_ranges, ram_bytes: 0 }
     }
@@ -138,7 +144,7 @@ impl PageCache {
                 disk_records.iter().filter_map(|record| record.or_else(|| ram_records.next()));
             read(&records.collect::<SmallVec<[_; 16]>>())
         });
-        disk_read.runs.iter().for_each(|run| self.admit_run(run));
+        disk_read.iter_runs().for_each(|(run, positions)| self.admit_run(run, requests, positions));
         result
     }
 
@@ -167,10 +173,18 @@ impl PageCache {
             let mut disk_read = DiskRead::new(disk, requests, positions.to_vec(), priority);
             disk.read_runs(&mut disk_read.runs, priority).await;
             for (run, range) in disk_read.runs.into_iter().zip(disk_read.run_ranges) {
-                if priority == ReadPriority::Demand {
-                    self.admit_run(&run);
-                }
                 let positions = &disk_read.positions[range];
+                if priority == ReadPriority::Demand {
+                    self.admit_run(&run, requests, positions);
+                }
+                // A slice of the run would keep the records in its gaps allocated.
+                if run.get_gap_record_count() > 0 {
+                    for &position in positions {
+                        records[position] =
+                            run.get_record(requests[position].1).map(Bytes::copy_from_slice);
+                    }
+                    continue;
+                }
                 let Some(extent) = run.into_extent() else { continue };
                 let first_index = requests[positions[0]].1;
                 for &position in positions {
@@ -181,11 +195,14 @@ impl PageCache {
         records
     }
 
-    /// Copies the records that the filter admits into RAM.
-    fn admit_run(&self, run: &RecordRun) {
-        let is_scan = run.get_record_count() >= MIN_SCAN_RECORD_COUNT;
+    /// Copies the requested records that the filter admits into RAM. `positions` are the run's.
+    fn admit_run(&self, run: &RecordRun, requests: &[Request], positions: &[usize]) {
+        let is_scan =
+            run.get_record_count() >= MIN_SCAN_RECORD_COUNT.max(4 * run.get_gap_record_count());
         let queue = if is_scan { Queue::Scan } else { Queue::Probation };
-        for ((key, index), record) in run.iter_records() {
+        for repeats in positions.chunk_by(|left, right| requests[*left] == requests[*right]) {
+            let (key, index) = requests[repeats[0]];
+            let record = run.get_record(index).unwrap_or_default();
             // An empty record is one that the extent lacks, and a later insert may add it.
             if !record.is_empty() && self.admission_filter.count_read((key, index)) {
                 let (id, offsets) = (EntryId::for_record(key, index), [0, record.len() as u32]);

@@ -54,6 +54,13 @@ pub(super) struct RecordSpan {
     record_count: u32,
 }
 
+impl RecordSpan {
+    /// Adds the records up to the last of `later`, which makes `record_count` in all.
+    pub fn extend_to(&mut self, later: &Self, record_count: u32) {
+        (self.pages.end, self.record_count) = (later.pages.end, record_count);
+    }
+}
+
 impl Layout {
     pub fn new(offsets: &[u32]) -> Self {
         let record_count = offsets.len() - 1;

@@ -19,12 +19,18 @@ use crate::{Extent, ExtentKey};
 const MAX_READ_ATTEMPT_COUNT: usize = 3;
 /// A buffer of up to this size is mostly padding and other records, so an extent does not keep it.
 const MAX_COPIED_BYTES: usize = 3 * PAGE_BYTES;
+/// Two runs share a read if at most this many pages lie between theirs, up to the size below. A
+/// request costs the kernel and most devices more than a page does. See journal/disk-reads.md.
+const MAX_GAP_PAGE_COUNT: u32 = 1;
+const MAX_MERGED_PAGE_COUNT: u32 = 16;
 
 /// Consecutive records of an extent.
 pub(crate) struct RecordRun {
     key: ExtentKey,
     /// `None` is the whole extent.
     records: Option<Range<u32>>,
+    /// How many of `records` are read only because they lie between requested ones.
+    gap_record_count: u32,
     state: RunState,
 }
 
@@ -57,13 +63,34 @@ impl RecordRun {
 
     /// The requested records, or 0 for a whole extent.
     pub fn get_record_count(&self) -> usize {
-        self.records.as_ref().map_or(0, ExactSizeIterator::len)
+        self.records.as_ref().map_or(0, ExactSizeIterator::len) - self.get_gap_record_count()
     }
 
-    /// The requested records that have been read, each after its address.
-    pub fn iter_records(&self) -> impl Iterator<Item = ((ExtentKey, u32), &[u8])> {
-        let indexes = self.records.clone().unwrap_or_default();
-        indexes.map_while(|index| Some(((self.key, index), self.get_record(index)?)))
+    pub fn get_gap_record_count(&self) -> usize {
+        self.gap_record_count as usize
+    }
+
+    /// Extends this run over `later`, if their pages are close. `later` starts after this run's end.
+    pub fn try_merge(&mut self, later: &Self) -> bool {
+        let (
+            RunState::Stored { first_page, nonce, span },
+            RunState::Stored { first_page: later_first_page, nonce: later_nonce, span: later_span },
+            Some(records),
+            Some(later_records),
+        ) = (&mut self.state, &later.state, &mut self.records, &later.records)
+        else {
+            return false;
+        };
+        let is_close = (self.key, *first_page, *nonce)
+            == (later.key, *later_first_page, *later_nonce)
+            && later_span.pages.start <= span.pages.end + MAX_GAP_PAGE_COUNT
+            && later_span.pages.end <= span.pages.start + MAX_MERGED_PAGE_COUNT;
+        if is_close {
+            self.gap_record_count += later_records.start - records.end + later.gap_record_count;
+            records.end = later_records.end;
+            span.extend_to(later_span, records.len() as u32);
+        }
+        is_close
     }
 
     /// `index` counts from the start of the extent. `None` unless the run has been read.
@@ -130,7 +157,12 @@ impl DiskTier {
                 Some(RunState::Stored { first_page: *first_page, nonce: entry.nonce, span })
             }
         });
-        RecordRun { key, records, state: state.flatten().unwrap_or(RunState::Absent) }
+        RecordRun {
+            key,
+            records,
+            gap_record_count: 0,
+            state: state.flatten().unwrap_or(RunState::Absent),
+        }
     }
 
     pub async fn read_extent(&self, key: ExtentKey, priority: ReadPriority) -> Option<Extent> {
@@ -203,6 +235,6 @@ impl DiskTier {
             let cause = if read.is_complete { "checksum mismatch" } else { "I/O error" };
             self.shared.report_error("read", &cause);
         }
-        *run = self.locate_run(run.key, run.records.clone(), priority);
+        run.state = self.locate_run(run.key, run.records.clone(), priority).state;
     }
 }

@@ -302,12 +302,36 @@ fn one_pass_merges_both_tiers_on_every_kind_of_runtime() {
             assert_eq!(cache.get_statistics().disk_read_count, 3);
 
             // More reads than a ring or the arena holds, after as many that are cancelled.
-            let records = Vec::from_iter((10..300).flat_map(|key| [(key, 1), (key, 3), (key, 5)]));
+            let records =
+                Vec::from_iter((10..300).flat_map(|key| [(key, 1), (key, 11), (key, 21)]));
             assert_eq!(read_in_one_pass(&cache, &records).now_or_never(), None);
             assert_eq!(read_in_one_pass(&cache, &records).await, Some(true));
             assert_eq!(cache.get_statistics().disk_error_count, 0);
         });
     }
+}
+
+#[tokio::test]
+async fn close_records_share_a_read_and_those_between_them_do_not_enter_ram() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = reopen_filled_cache(&build_config(directory.path(), 128 * MIB)).await;
+    let records = [(5, 24), (5, 20), (5, 40), (5, 22), (5, 22), (6, 23)];
+    assert_eq!(read_in_one_pass(&cache, &records).await, Some(true));
+    let records = records.map(|(number, index)| (number + 2, index));
+    assert_eq!(count_readable_records(&cache, &records).await, records.len());
+    let statistics = cache.get_statistics();
+    assert_eq!((statistics.disk_record_count, statistics.disk_read_count), (10, 6));
+    assert!([5, 7].iter().all(|&number| !is_in_ram(&cache, number, 21)));
+
+    let mut random = StdRng::seed_from_u64(1);
+    for number in (10..300).step_by(2) {
+        let indexes: Vec<_> =
+            (0..number / 8).map(|_| random.random_range(0..RECORD_COUNT)).collect();
+        let list_records = |number| Vec::from_iter(indexes.iter().map(|index| (number, *index)));
+        assert_eq!(read_in_one_pass(&cache, &list_records(number)).await, Some(true));
+        assert_eq!(count_readable_records(&cache, &list_records(number + 1)).await, indexes.len());
+    }
+    assert_eq!(cache.get_statistics().disk_error_count, 0);
 }
 
 #[tokio::test]
