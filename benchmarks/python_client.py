@@ -95,7 +95,7 @@ def start_valkey(directory: Path, ca_file: str | None) -> Iterator[dict[str, Any
             process.terminate()
 
 
-def build_http_take(cluster: Cluster, name: str, version: int) -> Fetch:
+def build_http_take(cluster: Cluster, name: str, table_id: int, version: int) -> Fetch:
     ca_file, state = cluster.ready.get("ca_file"), threading.local()
     address, headers = cluster.url.partition("//")[2], {"x-api-key": cluster.api_key}
 
@@ -107,7 +107,7 @@ def build_http_take(cluster: Cluster, name: str, version: int) -> Fetch:
                 if context
                 else http.client.HTTPConnection(address)
             )
-        body = json.dumps({"row_ids": row_ids, "version": version}).encode()
+        body = json.dumps({"row_ids": row_ids, "table_id": table_id, "version": version}).encode()
         state.connection.request("POST", f"/v1/table/{name}/take", body, headers)
         return pa.ipc.open_stream(state.connection.getresponse().read()).read_all()
 
@@ -161,7 +161,8 @@ class Runner:
         self.peer = (redis.asyncio.Redis if self.loop else redis.Redis)(**peer_options)
         self.fetches = list_fetches(table, snapshot, self.peer)
         if not self.loop:
-            self.fetches["http_take"] = build_http_take(cluster, name, snapshot.version)
+            table_id = table.describe().table_id
+            self.fetches["http_take"] = build_http_take(cluster, name, table_id, snapshot.version)
 
     def resolve(self, result: Any) -> Any:
         return self.loop.run_until_complete(result) if self.loop else result

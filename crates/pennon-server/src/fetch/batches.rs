@@ -14,13 +14,16 @@ const MAX_BATCH_ROW_COUNT: usize = 1024;
 
 impl Fetcher {
     /// As [`Self::fetch`], with no copy of the whole reply. There is at least one batch, and the
-    /// reply's memory stays reserved until the iterator is dropped.
+    /// reply's memory stays reserved until the iterator is dropped. `has_passed_barrier` tells that a read
+    /// barrier has begun and passed since the request arrived.
     pub async fn fetch_batches(
         self: &Arc<Self>,
         request: FetchRequest,
+        has_passed_barrier: bool,
     ) -> Result<impl Iterator<Item = Result<EncodedBatch>> + Send + use<>> {
         let request = FetchRequest { known_schema_hash: None, ..request };
-        let body = self.answer_fetch(&request, FetchOrigin::Client, None).await?;
+        let body =
+            self.trace_fetch(&request, FetchOrigin::Client, None, has_passed_barrier).await?;
         let replies = FetchReplySplitter::new(body, MAX_BATCH_BYTES, MAX_BATCH_ROW_COUNT)?;
         Ok(replies.flat_map(move |reply| {
             split_into_batches(

@@ -163,12 +163,23 @@ impl Fetcher {
         origin: FetchOrigin,
         tenant: Option<&Tenant>,
     ) -> impl Future<Output = Result<Body>> {
+        self.trace_fetch(request, origin, tenant, false)
+    }
+
+    #[inline]
+    fn trace_fetch(
+        self: &Arc<Self>,
+        request: &FetchRequest,
+        origin: FetchOrigin,
+        tenant: Option<&Tenant>,
+        has_passed_barrier: bool,
+    ) -> impl Future<Output = Result<Body>> {
         let kind = RequestKind::Fetch {
             is_latest: request.version == VersionSelector::Latest,
             is_from_peer: matches!(origin, FetchOrigin::Peer | FetchOrigin::Shard),
         };
         let trace = RequestTrace::start(kind, request.table_id, &self.cluster.catalog);
-        trace.run(self.run_fetch(request, origin, tenant))
+        trace.run(self.run_fetch(request, origin, tenant, has_passed_barrier))
     }
 
     async fn run_fetch(
@@ -176,6 +187,7 @@ impl Fetcher {
         request: &FetchRequest,
         origin: FetchOrigin,
         tenant: Option<&Tenant>,
+        mut has_passed_barrier: bool,
     ) -> Result<Body> {
         let row_count = count_rows(&request.rows);
         ensure!(
@@ -189,7 +201,6 @@ impl Fetcher {
         {
             return Box::pin(waiting::answer_large_fetch(self, request, origin)).await;
         }
-        let mut has_passed_barrier = false;
         loop {
             match self.try_fetch(request, origin, has_passed_barrier) {
                 InlineFetch::Done(result) => return result,

@@ -434,7 +434,9 @@ async fn take_from_table(
         columns: request.columns.clone(),
         known_schema_hash: None,
     };
-    let batches = call.services.fetcher.fetch_batches(request).await?;
+    // Without a version, `Call::read_table_version` has passed a read barrier to resolve the name.
+    let has_passed_barrier = version == VersionSelector::Latest;
+    let batches = call.services.fetcher.fetch_batches(request, has_passed_barrier).await?;
     let (version, body) = encode_batches(batches, call.services.runtime.memory.clone()).await?;
     call.services.authorizer.confirm_read(&call.principal, info.id)?;
     let headers = [

@@ -157,7 +157,7 @@ async fn encode_hits(
     }
     let (mut distances, mut output) = (&distances[offset..], None);
     let mut reservation = memory.create_empty_reservation(MemoryClass::Reply);
-    for batch in fetcher.fetch_batches(fetch).await? {
+    for batch in fetcher.fetch_batches(fetch, false).await? {
         let batch = batch?;
         // The fetch holds memory of this class, so a wait could block the other holders.
         reservation
