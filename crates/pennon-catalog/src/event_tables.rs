@@ -8,12 +8,17 @@ use pennon_proto::catalog::FeedEvent;
 /// A node that is further behind waits for all its events. It bounds the size of a barrier's reply.
 const MAX_EVENT_COUNT: usize = 1024;
 
-/// One id for each event since the last that may concern any table.
 #[derive(Default)]
-pub(crate) struct EventTables(VecDeque<TableId>);
+pub(crate) struct EventTables {
+    /// One for each event since the last that may concern any table.
+    table_ids: VecDeque<TableId>,
+    /// All events of the session.
+    event_count: u64,
+}
 
 impl EventTables {
     pub fn record_event(&mut self, event: &FeedEvent) {
+        self.event_count += 1;
         let table_id = match event {
             FeedEvent::Delta(delta) => delta.table_id,
             FeedEvent::CaughtUp { table_id, .. }
@@ -21,19 +26,23 @@ impl EventTables {
             | FeedEvent::InstallTable(table_id, _)
             | FeedEvent::TableChanged(table_id, _) => *table_id,
             FeedEvent::Metadata { .. } | FeedEvent::MetadataChanges { .. } => {
-                return self.0.clear();
+                return self.table_ids.clear();
             }
         };
-        if self.0.len() == MAX_EVENT_COUNT {
-            self.0.pop_front();
+        if self.table_ids.len() == MAX_EVENT_COUNT {
+            self.table_ids.pop_front();
         }
-        self.0.push_back(table_id);
+        self.table_ids.push_back(table_id);
+    }
+
+    pub fn get_event_count(&self) -> u64 {
+        self.event_count
     }
 
     /// The tables of the last `event_count` events, with repeats. `None` if they may concern any.
     pub fn list_tables(&self, event_count: u64) -> Option<Vec<TableId>> {
-        let start = (self.0.len() as u64).checked_sub(event_count)?;
-        Some(self.0.range(start as usize..).copied().collect())
+        let start = (self.table_ids.len() as u64).checked_sub(event_count)?;
+        Some(self.table_ids.range(start as usize..).copied().collect())
     }
 }
 

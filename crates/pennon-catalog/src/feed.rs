@@ -3,12 +3,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use foldhash::HashMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use pennon_core::{
     ClusterMetadata, HistoryPart, MAX_HISTORY_PART_BYTES, NodeId, Result, TableId, Version, ensure,
     error,
@@ -48,12 +48,12 @@ struct Session {
     change_count: u64,
     polled_at: Instant,
     has_events: Arc<Notify>,
-    event_tables: EventTables,
+    event_tables: Arc<Mutex<EventTables>>,
 }
 
 impl Session {
     fn push_event(&mut self, event: FeedEvent) {
-        self.event_tables.record_event(&event);
+        self.event_tables.lock().record_event(&event);
         self.events.push_back(event);
         if self.events.len() == 1 {
             self.has_events.notify_one();
@@ -71,6 +71,8 @@ impl Drop for Session {
 struct Sessions {
     sessions: BTreeMap<SessionId, Session>,
     subscribers: HashMap<TableId, Vec<SessionId>>,
+    /// It may name sessions that have ended.
+    node_sessions: HashMap<NodeId, SmallVec<[SessionId; 1]>>,
     /// Followers keep them too, for when they lead.
     recent_changes: RecentChanges,
 }
@@ -104,7 +106,7 @@ impl RecentChanges {
 
 impl Sessions {
     fn get_session(&mut self, id: SessionId) -> Result<&mut Session> {
-        self.sessions.get_mut(&id).ok_or_else(|| error!(Unavailable, "the feed session has ended"))
+        self.sessions.get_mut(&id).ok_or_else(build_ended_session_error)
     }
 
     /// Ends the session unless it has had `change_count` subscription changes. After a lost one,
@@ -119,7 +121,12 @@ impl Sessions {
 }
 
 #[derive(Default)]
-pub(crate) struct Feed(Mutex<Sessions>);
+pub(crate) struct Feed {
+    sessions: Mutex<Sessions>,
+    /// For read barriers, which do not wait for the lock of `sessions`. An event that a barrier misses
+    /// because it is being published has reached nobody: its delivery needs that lock.
+    event_tables: RwLock<HashMap<SessionId, Weak<Mutex<EventTables>>>>,
+}
 
 impl Feed {
     /// The caller holds the lock of `state`.
@@ -129,7 +136,7 @@ impl Feed {
         known_metadata_version: Option<u64>,
         node_id: Option<NodeId>,
     ) -> Result<SessionId> {
-        let Sessions { sessions, recent_changes, .. } = &mut *self.0.lock();
+        let Sessions { sessions, node_sessions, recent_changes, .. } = &mut *self.sessions.lock();
         ensure!(
             sessions.len() < MAX_SESSION_COUNT,
             Overloaded,
@@ -144,7 +151,7 @@ impl Feed {
             change_count: 0,
             polled_at: Instant::now(),
             has_events,
-            event_tables: EventTables::default(),
+            event_tables: Arc::default(),
         };
         let version = state.metadata_version;
         if known_metadata_version != Some(version) {
@@ -156,7 +163,17 @@ impl Feed {
             });
         }
         let id = SessionId(rand::random());
+        let mut event_tables = self.event_tables.write();
+        event_tables.retain(|_, tables| tables.strong_count() > 0);
+        event_tables.insert(id, Arc::downgrade(&session.event_tables));
         sessions.insert(id, session);
+        node_sessions.retain(|_, ids| {
+            ids.retain(|id| sessions.contains_key(id));
+            !ids.is_empty()
+        });
+        if let Some(node_id) = node_id {
+            node_sessions.entry(node_id).or_default().push(id);
+        }
         Ok(id)
     }
 
@@ -167,7 +184,7 @@ impl Feed {
         request: ChangeSubscriptions,
     ) -> Result<()> {
         let id = request.session_id;
-        let feed = &mut *self.0.lock();
+        let feed = &mut *self.sessions.lock();
         feed.check_change_count(id, request.change_count)?.change_count += 1;
         for table_id in request.removed_tables {
             if let Some(subscribers) = feed.subscribers.get_mut(&table_id) {
@@ -192,7 +209,8 @@ impl Feed {
 
     /// The caller holds the lock of the state.
     pub fn publish_events(&self, events: Vec<FeedEvent>, metadata: &ClusterMetadata) {
-        let Sessions { sessions, subscribers, recent_changes } = &mut *self.0.lock();
+        let Sessions { sessions, subscribers, node_sessions, recent_changes } =
+            &mut *self.sessions.lock();
         for event in events {
             if let FeedEvent::MetadataChanges { version, changes } = &event {
                 recent_changes.record_changes(changes, *version);
@@ -222,8 +240,11 @@ impl Feed {
                 for node_id in placement.iter_holders(0).filter(|id| !subscriber_ids.contains(id)) {
                     let is_small = delta.get_size_bytes() < MIN_LARGE_DELTA_BYTES;
                     let event = FeedEvent::TableChanged(table_id, is_small.then(|| delta.clone()));
-                    (sessions.values_mut().filter(|session| session.node_id == Some(node_id)))
-                        .for_each(|session| session.push_event(event.clone()));
+                    for id in node_sessions.get(&node_id).into_iter().flatten() {
+                        if let Some(session) = sessions.get_mut(id) {
+                            session.push_event(event.clone());
+                        }
+                    }
                 }
             }
         }
@@ -239,16 +260,16 @@ impl Feed {
         id: SessionId,
         applied_count: u64,
     ) -> Result<(u64, Option<Vec<TableId>>)> {
-        let mut feed = self.0.lock();
-        let session = feed.get_session(id)?;
-        let event_count = session.delivered_count + session.events.len() as u64;
-        let pending_count = event_count.checked_sub(applied_count);
-        Ok((event_count, pending_count.and_then(|count| session.event_tables.list_tables(count))))
+        let tables = self.event_tables.read().get(&id).and_then(Weak::upgrade);
+        let tables = tables.ok_or_else(build_ended_session_error)?;
+        let tables = tables.lock();
+        let pending_count = tables.get_event_count().checked_sub(applied_count);
+        Ok((tables.get_event_count(), pending_count.and_then(|count| tables.list_tables(count))))
     }
 
     /// The events that each node has not applied, in its newest session.
     pub fn list_lags(&self) -> BTreeMap<NodeId, u64> {
-        let feed = self.0.lock();
+        let feed = self.sessions.lock();
         let mut sessions = Vec::from_iter(feed.sessions.values());
         sessions.sort_by_key(|session| session.polled_at);
         BTreeMap::from_iter(sessions.into_iter().filter_map(|session| {
@@ -260,7 +281,7 @@ impl Feed {
 
     /// A reply is lost only with its connection, which ends the session, so events are sent once.
     pub async fn poll_events(&self, position: SessionPosition) -> Result<FeedBatch> {
-        let has_events = self.0.lock().get_session(position.session_id)?.has_events.clone();
+        let has_events = self.sessions.lock().get_session(position.session_id)?.has_events.clone();
         loop {
             let batch = self.take_batch(position)?;
             let max_wait = Duration::from_millis(FeedBatch::MAX_WAIT_MS);
@@ -276,11 +297,10 @@ impl Feed {
     pub async fn wait_for_delivery(&self, table_ids: &[TableId], holder_ids: &BTreeSet<NodeId>) {
         let mut targets = BTreeMap::new();
         {
-            let Sessions { sessions, subscribers, .. } = &*self.0.lock();
+            let Sessions { sessions, subscribers, node_sessions, .. } = &*self.sessions.lock();
             let subscriber_ids = table_ids.iter().filter_map(|id| subscribers.get(id)).flatten();
-            let is_holder = |it: &Session| it.node_id.is_some_and(|id| holder_ids.contains(&id));
-            let holders = sessions.iter().filter(|(_, session)| is_holder(session));
-            for id in subscriber_ids.chain(holders.map(|(id, _)| id)) {
+            let holder_session_ids = holder_ids.iter().filter_map(|id| node_sessions.get(id));
+            for id in subscriber_ids.chain(holder_session_ids.flatten()) {
                 let Some(session) = sessions.get(id) else { continue };
                 let event_count = session.delivered_count + session.events.len() as u64;
                 targets
@@ -292,7 +312,7 @@ impl Feed {
         for (id, (mut applied_count, event_count)) in targets {
             let delivery = applied_count.wait_for(|count| count.is_none_or(|it| it >= event_count));
             if timeout_at(deadline, delivery).await.is_err()
-                && let Ok(session) = self.0.lock().get_session(id)
+                && let Ok(session) = self.sessions.lock().get_session(id)
             {
                 session.applied_count.send_replace(None);
             }
@@ -300,16 +320,16 @@ impl Feed {
     }
 
     pub fn count_sessions(&self) -> usize {
-        self.0.lock().sessions.len()
+        self.event_tables.read().values().filter(|tables| tables.strong_count() > 0).count()
     }
 
     pub fn close_sessions(&self) {
-        let Sessions { sessions, subscribers, .. } = &mut *self.0.lock();
+        let Sessions { sessions, subscribers, .. } = &mut *self.sessions.lock();
         (*sessions, *subscribers) = Default::default();
     }
 
     pub fn close_idle_sessions(&self) {
-        let Sessions { sessions, subscribers, .. } = &mut *self.0.lock();
+        let Sessions { sessions, subscribers, .. } = &mut *self.sessions.lock();
         let session_count = sessions.len();
         sessions.retain(|_, session| session.polled_at.elapsed() < SESSION_TIMEOUT);
         if sessions.len() < session_count {
@@ -318,7 +338,7 @@ impl Feed {
     }
 
     fn take_batch(&self, position: SessionPosition) -> Result<FeedBatch> {
-        let mut feed = self.0.lock();
+        let mut feed = self.sessions.lock();
         let session = feed.get_session(position.session_id)?;
         ensure!(
             position.event_count == session.delivered_count,
@@ -333,6 +353,10 @@ impl Feed {
         session.delivered_count += event_count as u64;
         Ok(FeedBatch { events: session.events.drain(..event_count).collect() })
     }
+}
+
+fn build_ended_session_error() -> pennon_core::Error {
+    error!(Unavailable, "the feed session has ended")
 }
 
 fn count_batch_events(events: &VecDeque<FeedEvent>) -> usize {
@@ -400,7 +424,7 @@ mod tests {
     async fn acknowledgement_waits_for_a_subscriber_until_it_is_late() {
         let (feed, table_ids, holder_ids) = (Feed::default(), [TableId(1)], BTreeSet::new());
         let session_id = feed.open_session(&CatalogState::default(), None, None).unwrap();
-        feed.0.lock().subscribers.insert(table_ids[0], vec![session_id]);
+        feed.sessions.lock().subscribers.insert(table_ids[0], vec![session_id]);
         let poll_feed = |event_count| feed.take_batch(SessionPosition { session_id, event_count });
         assert_eq!(poll_feed(0).unwrap().events.len(), 1);
         let mut delivery = Box::pin(feed.wait_for_delivery(&table_ids, &holder_ids));
@@ -427,6 +451,22 @@ mod tests {
         assert!(futures::poll!(&mut delivery).is_pending());
         poll_feed(1).unwrap();
         assert!(futures::poll!(delivery).is_ready());
+    }
+
+    #[tokio::test]
+    async fn barrier_counts_events_without_the_lock_until_its_session_ends() {
+        let (feed, state) = (Feed::default(), CatalogState::default());
+        let session_id = feed.open_session(&state, None, Some(NodeId(4))).unwrap();
+        let guard = feed.sessions.lock();
+        assert_eq!(feed.count_events(session_id, 0), Ok((1, None)));
+        assert_eq!(feed.count_events(session_id, 1), Ok((1, Some(Vec::new()))));
+        drop(guard);
+        feed.close_sessions();
+        assert!(feed.count_events(session_id, 1).is_err());
+
+        let next_id = feed.open_session(&state, None, Some(NodeId(4))).unwrap();
+        assert_eq!((feed.count_sessions(), feed.event_tables.read().len()), (1, 1));
+        assert_eq!(feed.sessions.lock().node_sessions[&NodeId(4)][..], [next_id]);
     }
 
     #[test]
