@@ -17,3 +17,4 @@ mod version_read_limit;
 pub use client::CatalogClient;
 pub use config::{CatalogClientConfig, ClusterVerifier, FeedSink};
 pub use feed_lag::{BarrierOutcome, FeedLag};
+pub use timer::Timer;

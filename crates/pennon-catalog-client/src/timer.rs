@@ -5,7 +5,7 @@
 
 use tokio::time::Instant;
 
-pub(crate) enum Timer {
+pub enum Timer {
     /// Follows the runtime's clock, which a simulation controls.
     Runtime,
     #[cfg(target_os = "linux")]
@@ -56,7 +56,7 @@ mod precise {
         }
     }
 
-    pub(crate) struct PreciseTimer(AsyncFd<Descriptor>);
+    pub struct PreciseTimer(AsyncFd<Descriptor>);
 
     impl PreciseTimer {
         pub fn create() -> io::Result<Self> {

@@ -10,7 +10,7 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 
 use pennon_catalog::CatalogConfig;
-use pennon_catalog_client::{CatalogClient, CatalogClientConfig};
+use pennon_catalog_client::{CatalogClient, CatalogClientConfig, Timer};
 use pennon_core::{
     CommitRequest, DataFile, DeletedRow, FileId, FileLocation, FragmentId, Intent, KeyList,
     NewFragment, NodeId, RowAddress, RowId, SharedObjectId, TableDefinition, TableId, TableName,
@@ -19,6 +19,7 @@ use pennon_core::{
 use pennon_proto::catalog::{Command, build_system_clock};
 use pennon_store::{Priority, Store};
 use tokio::{
+    runtime::{Builder, Handle},
     task::JoinSet,
     time::{Instant, sleep_until},
 };
@@ -45,6 +46,9 @@ pub struct Options {
     thread_count: usize,
     #[arg(long, default_value_t = 20)]
     cache_node_count: u64,
+    /// The threads among which the cache nodes are divided. Each has its own event loop.
+    #[arg(long, default_value_t = 8)]
+    cache_thread_count: usize,
     #[arg(long, default_value_t = 24_000)]
     table_count: usize,
     /// In each table.
@@ -201,12 +205,12 @@ async fn generate_load<F: Future<Output = Result<()>> + Send + 'static>(
     let window_count = (period.end - period.start).div_duration_f64(WINDOW).ceil() as usize;
     let (mut latencies, mut operation_count) = (vec![Histogram::new(2)?; window_count], 0);
     let mut tasks = JoinSet::new();
-    let mut scheduled_at = Instant::now();
+    let (mut scheduled_at, timer) = (Instant::now(), Timer::create_precise());
     let mut is_running = rate_per_s > 0.0;
     while is_running || !tasks.is_empty() {
         if is_running {
             if scheduled_at > Instant::now() {
-                sleep_until(scheduled_at).await;
+                timer.sleep_until(scheduled_at).await;
             }
             let operation = start_operation();
             tasks.spawn(
@@ -258,6 +262,15 @@ async fn report_load(
     Ok(total_count)
 }
 
+/// The thread runs until the process exits.
+fn start_event_loop() -> Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    let run = move || runtime.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name("cache-nodes".into()).spawn(run)?;
+    Ok(handle)
+}
+
 pub async fn run(options: Options) -> Result<()> {
     let mut config = CatalogConfig::default();
     if let Some(retention_s) = options.retention_s {
@@ -277,7 +290,11 @@ pub async fn run(options: Options) -> Result<()> {
         .map(|index| create_table(&administrator, index, options.fragment_count));
     let tables: Arc<Vec<Table>> = Arc::new(creations.buffered(256).try_collect().await?);
     let node_ids = (FIRST_CACHE_NODE_ID..).take(options.cache_node_count as usize);
-    let clients = try_join_all(node_ids.map(|id| connect_client(Some(NodeId(id))))).await?;
+    let threads: Vec<_> =
+        (0..options.cache_thread_count).map(|_| start_event_loop()).collect::<Result<_>>()?;
+    let connections = (node_ids.zip(threads.iter().cycle()))
+        .map(|(id, thread)| thread.spawn(connect_client(Some(NodeId(id)))));
+    let clients: Vec<_> = try_join_all(connections).await?.into_iter().collect::<Result<_>>()?;
     let subscriptions = tables.iter().enumerate().flat_map(|(index, table)| {
         [index, index + 1].map(|index| clients[index % clients.len()].subscribe(table.id))
     });
@@ -287,27 +304,27 @@ pub async fn run(options: Options) -> Result<()> {
     let period = start..start + Duration::from_secs(options.duration_s);
     let (mut commit_tasks, mut barrier_tasks) = (JoinSet::new(), JoinSet::new());
     let client_count = clients.len() as f64;
-    for client in &clients {
-        let (tables, client, reader) = (tables.clone(), client.clone(), client.clone());
-        commit_tasks.spawn(generate_load(
-            options.commits_per_s / client_count,
-            period.clone(),
-            move || {
-                let (client, tables) = (client.clone(), tables.clone());
-                async move {
-                    replace_oldest_fragment(&client, &tables[rand::random_range(0..tables.len())])
-                        .await
-                }
-            },
-        ));
-        barrier_tasks.spawn(generate_load(
-            options.barriers_per_s / client_count,
-            period.clone(),
-            move || {
-                let reader = reader.clone();
-                async move { Ok(reader.pass_read_barrier().await?) }
-            },
-        ));
+    for (index, (client, thread)) in clients.iter().zip(threads.iter().cycle()).enumerate() {
+        let (reader, read_tables, node_count) = (client.clone(), tables.clone(), clients.len());
+        let (tables, client) = (tables.clone(), client.clone());
+        let start_commit = move || {
+            let (client, tables) = (client.clone(), tables.clone());
+            async move {
+                replace_oldest_fragment(&client, &tables[rand::random_range(0..tables.len())]).await
+            }
+        };
+        let start_barrier = move || {
+            // One of the node's tables, if it has any.
+            let rank = rand::random_range(0..(read_tables.len() / node_count).max(1));
+            let table_id = read_tables[(rank * node_count + index) % read_tables.len()].id;
+            let reader = reader.clone();
+            async move { Ok(reader.pass_table_barrier(table_id).await?) }
+        };
+        let [commits_per_s, barriers_per_s] =
+            [options.commits_per_s, options.barriers_per_s].map(|rate| rate / client_count);
+        commit_tasks.spawn_on(generate_load(commits_per_s, period.clone(), start_commit), thread);
+        let barriers = generate_load(barriers_per_s, period.clone(), start_barrier);
+        barrier_tasks.spawn_on(barriers, thread);
     }
     let mut upload_tasks = JoinSet::new();
     if let Some(voters) = voters.as_ref().filter(|_| options.retention_s.is_some()) {
