@@ -25,8 +25,10 @@ use crate::discovery::ChannelFactory;
 
 /// After this long, a barrier is repeated on the session's connection.
 const OWN_CONNECTION_TIMEOUT: Duration = Duration::from_millis(300);
-/// If a voter has not confirmed this long after the leader's reply, the leader is asked to confirm.
-const VOTER_TIMEOUT: Duration = Duration::from_millis(2);
+/// If a voter has not confirmed one round trip after the leader's reply, within these limits, the
+/// leader is asked to confirm.
+const MIN_VOTER_TIMEOUT: Duration = Duration::from_millis(2);
+const MAX_VOTER_TIMEOUT: Duration = Duration::from_millis(5);
 /// A voter that was slower than that second request is not asked for this long, and afterwards only
 /// if the others do not suffice.
 const LATE_VOTER_DELAY: Duration = Duration::from_millis(100);
@@ -56,7 +58,12 @@ impl BarrierSender {
         }
     }
 
-    pub async fn send_barrier(&self, applied_event_count: u64) -> Result<BarrierReply> {
+    /// `round_trip` is the duration of the session's fastest barrier.
+    pub async fn send_barrier(
+        &self,
+        applied_event_count: u64,
+        round_trip: Duration,
+    ) -> Result<BarrierReply> {
         let voters = self.voters.lock().clone();
         let confirmations = voters.as_deref().and_then(Voters::request_confirmations);
         let request = BarrierRequest {
@@ -69,7 +76,8 @@ impl BarrierSender {
         let Some(mut confirmations) = confirmations.filter(|_| !reply.is_confirmed) else {
             return Ok(reply);
         };
-        if timeout(VOTER_TIMEOUT, confirmations.wait_for_all()).await == Ok(true) {
+        let voter_timeout = round_trip.clamp(MIN_VOTER_TIMEOUT, MAX_VOTER_TIMEOUT);
+        if timeout(voter_timeout, confirmations.wait_for_all()).await == Ok(true) {
             return Ok(reply);
         }
         let result = tokio::select! {
@@ -127,12 +135,18 @@ impl Voters {
     }
 
     /// Asks the fewest followers that form a quorum with the leader. `None` if too few are usable.
+    ///
+    /// Overlapping rounds prefer different followers. A later round also releases the callers of an
+    /// earlier one, so it hedges against a slow follower with no additional request.
     fn request_confirmations(&self) -> Option<Confirmations<'_>> {
         let mut followers: Vec<_> = (self.quorum.followers.iter().zip(&self.links))
             .map(|(voter, link)| (*link.late_at.lock(), voter, link))
             .filter(|(late_at, ..)| late_at.is_none_or(|at| at.elapsed() >= LATE_VOTER_DELAY))
             .collect();
-        followers.sort_by_key(|(late_at, ..)| *late_at);
+        followers.sort_by_cached_key(|(late_at, _, link)| {
+            let connection = link.channel.get_open_connection();
+            (connection.map_or(0, |it| it.count_pending_calls()), *late_at)
+        });
         let mut followers = followers.into_iter();
         let mut voter_ids = BTreeSet::<NodeId>::from([self.quorum.leader_id]);
         let mut selected = Vec::new();
@@ -175,6 +189,74 @@ impl Confirmations<'_> {
         if let Some((link, _)) = self.pending_calls.last() {
             *link.late_at.lock() = Some(Instant::now());
             link.channel.get_open_connection().inspect(Connection::report_timeout);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use bytes::Bytes;
+    use futures::{FutureExt, future::BoxFuture};
+    use pennon_proto::catalog::QuorumFollower;
+    use pennon_transport::{
+        Body, BoxStream, Connector, Credential, Handler, RemoteIdentity, ServerOptions,
+        serve_connection,
+    };
+
+    use super::*;
+    use crate::discovery::Discovery;
+
+    /// It answers only the requests of the follower at "fast".
+    struct FakeFollowers;
+
+    impl Handler for FakeFollowers {
+        type ConnectionState = ();
+
+        async fn authenticate(&self, _: RemoteIdentity) -> Result<()> {
+            Ok(())
+        }
+
+        async fn handle(&self, (): &(), _: u8, body: Bytes) -> Result<Body> {
+            if body == "fast" { Ok(Body::default()) } else { std::future::pending().await }
+        }
+    }
+
+    impl Connector for FakeFollowers {
+        fn connect<'a>(&'a self, _: &'a str) -> BoxFuture<'a, io::Result<BoxStream>> {
+            let (stream, server_stream) = tokio::io::duplex(1 << 10);
+            tokio::spawn(async move {
+                let options = ServerOptions::new("secret", None)?;
+                serve_connection(server_stream, &FakeFollowers, &options, &Default::default()).await
+            });
+            async { Ok(Box::new(stream) as BoxStream) }.boxed()
+        }
+    }
+
+    #[tokio::test]
+    async fn rounds_avoid_a_follower_that_has_not_answered_an_earlier_one() {
+        let credential = Credential::Node { id: NodeId(9), cluster_secret: "secret".into() };
+        let factory = Discovery::new(&[], Arc::new(FakeFollowers), credential).channel_factory;
+        let followers = [(2, "stalled"), (3, "fast")].map(|(id, address)| QuorumFollower {
+            node_id: NodeId(id),
+            address: address.into(),
+            request: address.into(),
+        });
+        let (voter_sets, followers) = (vec![[1, 2, 3].map(NodeId).into()], followers.into());
+        let quorum =
+            ReadQuorum { id: (1, 1), leader_id: NodeId(1), voter_sets, method: 1, followers };
+        let voters = Voters::new(quorum, &factory);
+        for link in &voters.links {
+            link.channel.get_connection().await.unwrap();
+        }
+        for expected_address in ["stalled", "fast", "fast"] {
+            let mut confirmations = voters.request_confirmations().unwrap();
+            let links = confirmations.pending_calls.iter().map(|it| it.0.channel.get_address());
+            assert_eq!(Vec::from_iter(links), [expected_address]);
+            if expected_address == "fast" {
+                assert!(confirmations.wait_for_all().await);
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -39,7 +39,7 @@ use crate::{
     discovery::Discovery,
     follower_reads::FollowerReader,
     replica::Replica,
-    session::{RETRY_DELAY, Session, SessionManager},
+    session::{BarrierRound, RETRY_DELAY, Session, SessionManager},
     timer::Timer,
     version_read_limit::VersionReadLimit,
 };
@@ -50,6 +50,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 1024;
 /// An idle node passes this many read barriers in `max_metadata_age`.
 const REFRESHES_PER_METADATA_AGE: u32 = 100;
+/// See [`CatalogClient::is_catalog_distant`].
+const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(1);
 const SUBSCRIPTION_LOCK_COUNT: usize = 1024;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// For requests that copy a log or read or write the archive.
@@ -81,6 +83,7 @@ struct Shared {
     sessions: SessionManager,
     barrier_rounds: SharedRounds<BarrierOutcome>,
     barrier_spacing: parking_lot::Mutex<BarrierSpacing>,
+    is_catalog_distant: AtomicBool,
     /// Includes the default lane, which has index 0.
     lane_count: AtomicUsize,
     request_permits: Semaphore,
@@ -136,6 +139,7 @@ impl CatalogClient {
             sessions: SessionManager::new(discovery, Replica::new(sink), clock, config.node),
             barrier_rounds: Default::default(),
             barrier_spacing: Default::default(),
+            is_catalog_distant: AtomicBool::new(false),
             lane_count: AtomicUsize::new(1),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             version_read_limit: VersionReadLimit::new(),
@@ -246,6 +250,13 @@ impl CatalogClient {
         });
         task.detach();
         lane
+    }
+
+    /// Whether no barrier of the session has taken under a millisecond, as between zones. The network
+    /// then leaves no latency to spend on sharing a barrier among more reads.
+    #[inline]
+    pub fn is_catalog_distant(&self) -> bool {
+        self.shared.is_catalog_distant.load(Ordering::Relaxed)
     }
 
     /// When the newest barrier that has passed was sent.
@@ -798,9 +809,13 @@ impl Shared {
         let started_at = Instant::now();
         let send_barrier = |session: Arc<Session>| session.send_barrier(lane_index);
         let result = self.retry_on_leader(self.barrier_timeout, Duration::ZERO, send_barrier).await;
-        let (outcome, leader_interval_us) = result.map_err(convert_read_error)?;
+        let BarrierRound { outcome, leader_interval_us, min_round_trip } =
+            result.map_err(convert_read_error)?;
+        let is_distant = min_round_trip >= MIN_DISTANT_ROUND_TRIP;
+        self.is_catalog_distant.store(is_distant, Ordering::Relaxed);
         let read_count = self.barrier_rounds.take_concurrent_caller_count();
-        let node_interval_us = self.barrier_spacing.lock().record_concurrent_reads(read_count);
+        let node_interval_us =
+            self.barrier_spacing.lock().record_concurrent_reads(read_count, is_distant);
         self.barrier_rounds.set_min_interval_us(leader_interval_us.max(node_interval_us));
         if outcome.is_none() {
             self.record_passed_barrier(started_at);

@@ -55,6 +55,8 @@ pub(crate) struct Session {
     channel_factory: ChannelFactory,
     /// By the index of the lane.
     barrier_senders: Mutex<BTreeMap<usize, Arc<BarrierSender>>>,
+    /// The duration of the fastest barrier. Load cannot raise it, so it measures the network.
+    min_round_trip: Mutex<Option<Duration>>,
     pub applied_event_count: watch::Sender<u64>,
     /// The subscription changes that have been queued.
     change_count: AtomicU64,
@@ -86,8 +88,7 @@ impl Session {
         change_count
     }
 
-    /// Also returns the least interval between barriers that the leader asks for, in microseconds.
-    pub async fn send_barrier(self: Arc<Self>, lane_index: usize) -> Result<(BarrierOutcome, u32)> {
+    pub async fn send_barrier(self: Arc<Self>, lane_index: usize) -> Result<BarrierRound> {
         let (sent_at, applied_count) = (Instant::now(), *self.applied_event_count.borrow());
         let create_sender = || {
             let (connection, factory) = (self.connection.clone(), self.channel_factory.clone());
@@ -95,15 +96,32 @@ impl Session {
         };
         let sender =
             self.barrier_senders.lock().entry(lane_index).or_insert_with(create_sender).clone();
+        let round_trip = self.min_round_trip.lock().unwrap_or_default();
         let BarrierReply { event_count, pending_table_ids: mut table_ids, min_interval_us, .. } =
-            sender.send_barrier(applied_count).await?;
-        if *self.applied_event_count.borrow() >= event_count {
-            return Ok((None, min_interval_us));
-        }
-        table_ids.iter_mut().for_each(|ids| ids.sort_unstable());
-        let lag = FeedLag { session: self, event_count, table_ids, sent_at };
-        Ok((Some(Arc::new(lag)), min_interval_us))
+            sender.send_barrier(applied_count, round_trip).await?;
+        let min_round_trip = self.record_round_trip(sent_at.elapsed());
+        let is_lagging = *self.applied_event_count.borrow() < event_count;
+        let outcome = is_lagging.then(|| {
+            table_ids.iter_mut().for_each(|ids| ids.sort_unstable());
+            Arc::new(FeedLag { session: self, event_count, table_ids, sent_at })
+        });
+        Ok(BarrierRound { outcome, leader_interval_us: min_interval_us, min_round_trip })
     }
+
+    /// Returns the least so far.
+    fn record_round_trip(&self, round_trip: Duration) -> Duration {
+        let mut min_round_trip = self.min_round_trip.lock();
+        let round_trip = min_round_trip.map_or(round_trip, |earlier| earlier.min(round_trip));
+        *min_round_trip.insert(round_trip)
+    }
+}
+
+pub(crate) struct BarrierRound {
+    pub outcome: BarrierOutcome,
+    /// The least interval between barriers that the leader asks for.
+    pub leader_interval_us: u32,
+    /// Of all barriers of the session.
+    pub min_round_trip: Duration,
 }
 
 #[derive(Clone)]
@@ -283,6 +301,7 @@ impl SessionManager {
             leader_address: channel.get_address().to_owned(),
             channel_factory: self.discovery.channel_factory.clone(),
             barrier_senders,
+            min_round_trip: Mutex::default(),
             connection,
             applied_event_count,
             change_count,

@@ -137,6 +137,11 @@ impl Connection {
         self.0.batched_request_count.load(Ordering::Relaxed)
     }
 
+    /// The requests that have no reply yet, also those whose caller has stopped waiting.
+    pub fn count_pending_calls(&self) -> usize {
+        self.0.state.lock().as_ref().map_or(0, |state| state.reply_senders.len())
+    }
+
     fn queue_request(&self, method: u8, body: Body, is_batched: bool) -> Result<PendingReply> {
         let size = body.get_size();
         ensure!(

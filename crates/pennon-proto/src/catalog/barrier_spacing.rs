@@ -17,6 +17,8 @@ const LEADER_OVERLOAD_RATIO: f64 = 1.25;
 /// The least rate of concurrent reads a second for each interval in microseconds. The intervals
 /// divide each other, so that the rounds of different nodes stay aligned.
 const NODE_INTERVALS: [(f64, u32); 3] = [(10_000.0, 1800), (5000.0, 900), (2500.0, 450)];
+/// A node with a distant catalog has no longer interval of its own.
+const MAX_DISTANT_INTERVAL_US: u32 = 900;
 const MIN_WINDOW: Duration = Duration::from_millis(100);
 /// Aligned requests arrive in bursts, so a window spans several intervals.
 const MIN_WINDOW_INTERVAL_COUNT: u32 = 8;
@@ -62,12 +64,12 @@ impl BarrierSpacing {
 
     /// For a cache node. `read_count` reads have joined a barrier while another read was waiting.
     /// Returns an interval in microseconds, which is 0 unless several reads would share each round.
-    pub fn record_concurrent_reads(&mut self, read_count: u32) -> u32 {
+    pub fn record_concurrent_reads(&mut self, read_count: u32, is_catalog_distant: bool) -> u32 {
         if let Some(reads_per_s) = self.measure_rate(read_count) {
             let step = NODE_INTERVALS.iter().find(|(min_rate, _)| reads_per_s >= *min_rate);
             self.interval_us = step.map_or(0, |(_, interval_us)| *interval_us);
         }
-        self.interval_us
+        self.interval_us.min(if is_catalog_distant { MAX_DISTANT_INTERVAL_US } else { u32::MAX })
     }
 
     /// Returns the events a second if the window has ended.
@@ -129,7 +131,8 @@ mod tests {
         let mut spacing = BarrierSpacing::default();
         for (read_count, expected_us) in [(100, 0), (2500, 1800), (600, 900), (300, 450), (0, 0)] {
             advance(MIN_WINDOW).await;
-            assert_eq!(spacing.record_concurrent_reads(read_count), expected_us);
+            assert_eq!(spacing.record_concurrent_reads(read_count, false), expected_us);
+            assert_eq!(spacing.record_concurrent_reads(0, true), expected_us.min(900));
         }
     }
 }

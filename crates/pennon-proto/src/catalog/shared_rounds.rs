@@ -22,8 +22,8 @@ use tokio::{
     time::Instant,
 };
 
-/// On each lane.
-const MAX_CONCURRENT_ROUND_COUNT: usize = 8;
+/// On each lane. Unspaced rounds to a catalog in another zone overlap about six deep on average.
+const MAX_CONCURRENT_ROUND_COUNT: usize = 32;
 
 /// The signals of one call of [`SharedRounds::run_lane`].
 #[derive(Default)]

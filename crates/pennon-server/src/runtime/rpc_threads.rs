@@ -164,6 +164,8 @@ pub async fn pass_table_barrier(catalog: &CatalogClient, table_id: TableId) -> R
     if !IS_RPC_THREAD.get() {
         return Box::pin(catalog.pass_table_barrier(table_id)).await;
     }
+    // Follow-up polls cost 3 to 4 µs a fetch, and save half a poll interval.
+    let _expected_result = catalog.is_catalog_distant().then(expect_result);
     let result = share_next_round(catalog);
     catalog.wait_for_table(result.wait().await.as_ref().map_err(Clone::clone)?, table_id).await
 }
@@ -180,7 +182,12 @@ fn share_next_round(catalog: &CatalogClient) -> BarrierResult {
             SHARING_REQUEST_COUNT.set(SHARING_REQUEST_COUNT.get().wrapping_add(1));
         }
         let join_round = || {
-            let weight = get_poll_interval().map_or(1, |_| POLLED_READ_WEIGHT);
+            let weight = match get_poll_interval() {
+                None => 1,
+                // Its round then starts at the end of each pass.
+                Some(_) if IS_ONLY_THREAD.get() && catalog.is_catalog_distant() => 0,
+                Some(_) => POLLED_READ_WEIGHT,
+            };
             rounds.report_concurrent_callers(SHARING_REQUEST_COUNT.take().saturating_mul(weight));
             let round = BARRIER_LANE.with(|lane| {
                 let get_lane = || &**lane.get_or_init(|| catalog.start_barrier_lane());
