@@ -403,9 +403,16 @@ def start_benchmark(
         *("--memory-bytes", str(memory_bytes), "--disk-bytes", str(disk_bytes)),
     ]
     with start_cluster(directory, *arguments) as cluster:
-        benchmark = Benchmark(cluster, options, row_count)
-        benchmark.load_rows()
-        yield benchmark
+        try:
+            benchmark = Benchmark(cluster, options, row_count)
+            benchmark.load_rows()
+            yield benchmark
+        finally:
+            for node in cluster.ready["nodes"] if options.log_directory else []:
+                options.log_directory.mkdir(exist_ok=True)
+                shutil.copy(
+                    node["log_file"], options.log_directory / f"{directory.name}-{node['id']}.log"
+                )
     shutil.rmtree(directory)
 
 
@@ -466,6 +473,7 @@ def parse_options() -> argparse.Namespace:
     )
     add("--disk-bytes-per-row", type=float, default=NODE_DISK_BYTES_PER_ROW, help="of each node")
     add("--directory", help="holds the cluster's temporary data")
+    add("--log-directory", type=Path, help="receives the nodes' logs, which list slow requests")
     return parser.parse_args()
 
 

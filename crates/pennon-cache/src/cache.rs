@@ -183,7 +183,7 @@ impl PageCache {
         let record_count = self.disk.as_ref().map_or(0, |disk| disk.remove_extent(key));
         self.ram.remove_entry(EntryId::for_extent(key));
         drop(revision);
-        (0..record_count).for_each(|index| self.ram.remove_entry(EntryId::for_record(key, index)));
+        self.ram.remove_records(key, record_count);
     }
 
     /// Sets how much of `memory_bytes` the caller uses for other purposes. The cache shrinks to fit.

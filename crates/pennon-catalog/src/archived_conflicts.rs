@@ -132,7 +132,7 @@ impl ArchivedConflicts {
     ) -> Result<bool> {
         let Intent::Write(write) = &mut request.intent else { return Ok(false) };
         let base_version = write.base_version.min(write.resolved_version);
-        let write_set = Arc::new((write.written_keys.clone(), write.list_row_ids()));
+        let write_set = Arc::new((write.list_keys().into_owned(), write.list_row_ids()));
         let range = self.check_archive(context, request.table_id, base_version, write_set).await?;
         Ok(range
             .inspect(|range| write.advance_to(range.last_version, &range.relocations))

@@ -1,13 +1,13 @@
 //! Commit requests: what a writer intends, before the leader rebases it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Change, DataFile, DeletedRow, Fragment, FragmentId, KeyList, Predecessor, RowId, RowIdSequence,
-    TableDefinition, TableId, TransactionId, Version,
+    TableDefinition, TableId, TransactionId, Version, WrittenKeys,
 };
 
 /// A data file that becomes one fragment.
@@ -48,6 +48,33 @@ pub struct WriteIntent {
     /// `base_version` does not apply to their keys, and `replaced_rows` omits their rows.
     #[serde(default)]
     pub predecessors: Vec<Predecessor>,
+    /// Replaces `written_keys` after [`Self::compress_keys`].
+    #[serde(default)]
+    pub appended_key_runs: Option<WrittenKeys>,
+}
+
+impl WriteIntent {
+    /// A bulk append of consecutive integer keys then costs the leader nothing for each key.
+    pub fn compress_keys(&mut self) {
+        const MIN_KEY_COUNT: usize = 4096;
+        let is_append = self.replaced_rows.is_empty()
+            && self.deleted_rows.is_empty()
+            && self.predecessors.is_empty();
+        if is_append && !self.fragments.is_empty() && self.written_keys.len() >= MIN_KEY_COUNT {
+            self.appended_key_runs = WrittenKeys::find_runs(&self.written_keys);
+            if self.appended_key_runs.is_some() {
+                self.written_keys = KeyList::default();
+            }
+        }
+    }
+
+    /// The written keys, whether or not they are compressed.
+    pub fn list_keys(&self) -> Cow<'_, KeyList> {
+        let Some(runs) = &self.appended_key_runs else { return Cow::Borrowed(&self.written_keys) };
+        let mut keys = KeyList::with_capacity(runs.len());
+        runs.iter().for_each(|key| keys.push_encoded(&key));
+        Cow::Owned(keys)
+    }
 }
 
 /// Replaces fragments by others that hold the rows that were live in them at `read_version`.

@@ -44,6 +44,7 @@ impl DataFile {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
     pub created_at: VersionSequence,
+    /// Empty if it is long and the fragment's files have it.
     pub last_updated_at: VersionSequence,
 }
 

@@ -22,8 +22,11 @@ use crate::{
     write_filter::{WriteSignature, hash_members},
 };
 
-/// Reconstructing a version applies at most this many deltas.
+/// Reconstructing a version applies at most this many deltas, unless the table has many deleted rows.
 const CHECKPOINT_INTERVAL: u64 = 512;
+/// A checkpoint keeps its own copy of each bitmap of deletions that changes. Scattered edits change all
+/// of them, so checkpoints are skipped until the copies take at most this much for each version.
+const MAX_CHECKPOINT_BYTES_PER_VERSION: u64 = 512;
 /// A hash set of a write of 4,000,000 keys would take 200 MB.
 const MIN_FILTERED_MEMBER_COUNT: usize = 16_384;
 
@@ -34,7 +37,7 @@ pub struct TableHistory {
     head: TableState,
     /// The deltas after `oldest`.
     deltas: DeltaLog,
-    /// The states after `oldest` whose version is a multiple of `CHECKPOINT_INTERVAL`.
+    /// Some of the states after `oldest` whose version is a multiple of `CHECKPOINT_INTERVAL`.
     checkpoints: Vector<Arc<TableState>>,
     /// The deltas of the compactions and renumberings after `oldest`.
     relocations: Vector<Arc<Delta>>,
@@ -79,7 +82,7 @@ impl TableHistory {
         if is_restore {
             self.deletion_restores.record_restore(delta.version);
         }
-        if delta.version.0.is_multiple_of(CHECKPOINT_INTERVAL) {
+        if delta.version.0.is_multiple_of(CHECKPOINT_INTERVAL) && self.is_checkpoint_due() {
             self.checkpoints.push_back(Arc::new(self.head.clone()));
         }
         if delta.is_relocation() {
@@ -91,6 +94,15 @@ impl TableHistory {
         }
         self.deltas.push_back(delta);
         Ok(())
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        let last_version = self.checkpoints.back().map_or(&self.oldest, Arc::as_ref).version;
+        let deletions = self.head.fragments.values().filter_map(|state| state.deletions.as_ref());
+        let changed_deletions = deletions.filter(|deletions| deletions.version > last_version);
+        let size_bytes: usize = changed_deletions.map(|it| it.offsets.serialized_size()).sum();
+        let version_count = CHECKPOINT_INTERVAL.max(self.head.version.0 - last_version.0);
+        size_bytes as u64 <= MAX_CHECKPOINT_BYTES_PER_VERSION * version_count
     }
 
     /// The memory of the deltas, without that of the states.

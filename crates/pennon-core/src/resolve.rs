@@ -1,6 +1,6 @@
 //! The leader's rebase: turns a commit request into the delta that follows the head.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -8,9 +8,10 @@ use roaring::RoaringBitmap;
 
 use crate::{
     Change, CommitRequest, CompactionIntent, Conflict, DeletedRow, Deletions, Delta, Error,
-    Fragment, FragmentId, FragmentState, Index, Intent, Lineage, Operation, Renumbering, Result,
-    RowAddress, RowId, RowIdSequence, TableDefinition, TableHistory, TableState, Version,
-    VersionSequence, WriteIntent, ensure, error, predecessors::resolve_predecessors,
+    Fragment, FragmentId, FragmentState, Index, Intent, KeyBounds, KeyList, Lineage, Operation,
+    Renumbering, Result, RowAddress, RowId, RowIdSequence, TableDefinition, TableHistory,
+    TableState, Version, VersionSequence, WriteIntent, WrittenKeys, ensure, error,
+    predecessors::resolve_predecessors,
 };
 
 /// Checks `request` against `history`, which includes the commits in flight, and assigns its
@@ -131,10 +132,10 @@ fn resolve_write(history: &TableHistory, write: &WriteIntent) -> Result<(Operati
     let base_version = write.base_version.min(write.resolved_version);
     let mut predecessor_rows = Vec::new();
     let keys = match write.predecessors.is_empty() {
-        true => &write.written_keys,
-        false => &resolve_predecessors(history, write, &mut predecessor_rows)?,
+        true => list_checked_keys(history, base_version, write),
+        false => Cow::Owned(resolve_predecessors(history, write, &mut predecessor_rows)?),
     };
-    history.check_conflicts(base_version, keys, &write.list_row_ids())?;
+    history.check_conflicts(base_version, &keys, &write.list_row_ids())?;
     check_absent_rows(history, write)?;
     if !write.fragments.is_empty() && write.schema_hash != head.definition.schema_hash {
         let message = format!("the schema changed after base version {base_version}");
@@ -160,6 +161,24 @@ fn resolve_write(history: &TableHistory, write: &WriteIntent) -> Result<(Operati
     change.deleted_rows = rows;
     change.transaction_properties = write.transaction_properties.clone();
     Ok((operation, change))
+}
+
+/// If no commit after `base_version` wrote a key within the bounds of the runs, one key stands for all.
+fn list_checked_keys<'a>(
+    history: &TableHistory,
+    base_version: Version,
+    write: &'a WriteIntent,
+) -> Cow<'a, KeyList> {
+    let is_disjoint = |bounds: &KeyBounds| {
+        !history
+            .iter_deltas_after(base_version)
+            .any(|it| it.change.written_keys.intersects(*bounds))
+    };
+    let bounds = write.appended_key_runs.as_ref().and_then(WrittenKeys::find_integer_bounds);
+    let Some(bounds) = bounds.filter(is_disjoint) else { return write.list_keys() };
+    let mut keys = KeyList::default();
+    keys.push_integer(bounds.lowest);
+    Cow::Owned(keys)
 }
 
 /// Fails if a commit after `resolved_version` inserted one of `absent_row_ids`. An insertion does not
@@ -297,7 +316,9 @@ fn add_fragments(
 ) -> Result<()> {
     let version = head.version.get_next();
     let row_count: u64 = write.fragments.iter().map(|new| u64::from(new.row_count)).sum();
-    if definition.primary_key.is_some() && (write.written_keys.len() as u64) < row_count {
+    change.written_keys =
+        write.appended_key_runs.clone().unwrap_or_else(|| WrittenKeys::new(&write.written_keys));
+    if definition.primary_key.is_some() && (change.written_keys.len() as u64) < row_count {
         let message = format!("the table has a primary key since version {}", write.base_version);
         return Err(build_conflict(head.version, message));
     }
@@ -346,7 +367,6 @@ fn add_fragments(
         InvalidInput,
         "the indexes of the replaced rows are not ascending indexes of new rows"
     );
-    change.written_keys = crate::WrittenKeys::new(&write.written_keys);
     Ok(())
 }
 

@@ -39,10 +39,11 @@ impl Deref for WrittenKey<'_> {
 
 impl WrittenKeys {
     pub fn new(keys: &KeyList) -> Self {
-        match find_runs(keys) {
-            Some(runs) => Self { list: KeyList::default(), runs: runs.into() },
-            None => Self { list: keys.clone(), runs: Box::default() },
-        }
+        Self::find_runs(keys).unwrap_or_else(|| Self { list: keys.clone(), runs: Box::default() })
+    }
+
+    pub(crate) fn find_runs(keys: &KeyList) -> Option<Self> {
+        Some(Self { list: KeyList::default(), runs: find_runs(keys)?.into() })
     }
 
     pub fn len(&self) -> usize {
@@ -55,11 +56,6 @@ impl WrittenKeys {
 
     pub fn get_size_bytes(&self) -> usize {
         self.list.get_size_bytes() + size_of_val(&*self.runs)
-    }
-
-    /// Whether [`Self::find_integer_bounds`] takes time for more than `key_count` keys.
-    pub fn lists_more_than(&self, key_count: usize) -> bool {
-        self.list.len() > key_count
     }
 
     /// Of those keys that are integers.
@@ -80,11 +76,11 @@ impl WrittenKeys {
     }
 
     /// Those that are not part of a run.
-    pub(crate) fn get_listed_keys(&self) -> &KeyList {
+    pub fn get_listed_keys(&self) -> &KeyList {
         &self.list
     }
 
-    pub(crate) fn iter_runs(&self) -> impl Iterator<Item = Range<i128>> + Clone {
+    pub fn iter_runs(&self) -> impl Iterator<Item = Range<i128>> + Clone {
         self.runs
             .iter()
             .map(|&(first, length)| first.into()..i128::from(first) + i128::from(length))

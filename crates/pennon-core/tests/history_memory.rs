@@ -1,6 +1,9 @@
 //! The heap memory of a retained version. It has its own binary, since it counts every allocation.
 
-use std::{alloc::System, sync::Arc};
+use std::{
+    alloc::System,
+    sync::{Arc, Mutex},
+};
 
 use bytes::Bytes;
 use pennon_core::*;
@@ -8,6 +11,7 @@ use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
 
 #[global_allocator]
 static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
+static MEASUREMENT_LOCK: Mutex<()> = Mutex::new(());
 
 /// As the change feed delivers it. Returns its encoded size.
 fn commit(history: &mut TableHistory, intent: Intent) -> usize {
@@ -45,6 +49,7 @@ fn upsert_row(history: &mut TableHistory) -> usize {
 
 #[test]
 fn one_row_version_takes_less_than_twice_its_encoded_size() {
+    let _guard = MEASUREMENT_LOCK.lock();
     for (table_count, version_count) in [(300, 20), (100, 70), (1, 10_000)] {
         let create_table = |index: u64| {
             let state = TableState::new_uncommitted(TableId(1 << 50 | index));
@@ -73,4 +78,46 @@ fn one_row_version_takes_less_than_twice_its_encoded_size() {
         );
         assert!(heap_bytes < 2 * encoded_bytes, "{heap_bytes} bytes for {encoded_bytes}");
     }
+}
+
+#[test]
+fn scattered_deletes_do_not_copy_the_deletions_for_each_checkpoint() {
+    const FRAGMENT_ROW_COUNT: u32 = 1 << 20;
+    let _guard = MEASUREMENT_LOCK.lock();
+    let mut state = TableState::new_uncommitted(TableId(1));
+    state.version = Version::FIRST;
+    let mut history = TableHistory::new(state);
+    let mut write_rows = |fragments, deleted_rows| {
+        let version = history.get_head().version;
+        let write = WriteIntent {
+            base_version: version,
+            resolved_version: version,
+            fragments,
+            deleted_rows,
+            ..Default::default()
+        };
+        commit(&mut history, Intent::Write(write));
+    };
+    let build_row = |id, offset| {
+        let address = RowAddress { fragment_id: FragmentId(id), offset };
+        DeletedRow { row_id: address.into(), address }
+    };
+    write_rows(
+        vec![NewFragment { files: Vec::new(), row_count: FRAGMENT_ROW_COUNT }; 16],
+        Vec::new(),
+    );
+    for id in 0..16 {
+        let offsets = (1..FRAGMENT_ROW_COUNT).step_by(8);
+        write_rows(Vec::new(), offsets.map(|offset| build_row(id, offset)).collect());
+    }
+    let (region, version_count) = (Region::new(ALLOCATOR), 20_000);
+    for index in 0..version_count {
+        write_rows(Vec::new(), vec![build_row(index % 16, 8 * index)]);
+    }
+    let change = region.change();
+    let bytes_per_version =
+        (change.bytes_allocated - change.bytes_deallocated) / version_count as usize;
+    assert!(bytes_per_version < 1024, "{bytes_per_version}");
+    let state = history.get_state(Version(18 + 15_000)).unwrap();
+    assert_eq!(state.count_live_rows(), 14 * u64::from(FRAGMENT_ROW_COUNT) - 15_000);
 }

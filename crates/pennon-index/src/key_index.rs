@@ -124,7 +124,8 @@ impl KeyIndex {
         let new_fragments = locator.iter_new_fragments(delta);
         let row_count = count_live_rows(new_fragments.clone());
         let has_keys = change.written_keys.len() >= row_count;
-        let is_bounded = has_keys && !change.written_keys.lists_more_than(MAX_INLINE_KEY_COUNT);
+        let is_bounded =
+            has_keys && change.written_keys.get_listed_keys().len() <= MAX_INLINE_KEY_COUNT;
         match &mut self.paging.key_ranges {
             Some(ranges) if is_bounded => ranges.add_keys(&change.written_keys),
             ranges => *ranges = None,

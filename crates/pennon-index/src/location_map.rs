@@ -6,9 +6,11 @@ use foldhash::HashMap;
 use pennon_core::{RowId, prefetch_line};
 
 const BLOCK_BITS: u32 = 8;
-const BLOCK_ROW_COUNT: usize = 1 << BLOCK_BITS;
+pub(crate) const BLOCK_ROW_COUNT: usize = 1 << BLOCK_BITS;
 /// A block with more is an array, which saves the lookup of a replaced row one cache miss.
 const MAX_PATCH_COUNT: usize = BLOCK_ROW_COUNT / 2;
+/// A change of this many consecutive rows makes a block an array at once.
+const MIN_UNPATCHED_ROW_COUNT: usize = 16;
 /// The array of blocks grows to at most this many elements for each block.
 const MAX_DENSE_FACTOR: usize = 2;
 
@@ -38,53 +40,110 @@ enum Block {
     },
 }
 
-/// A run in which some rows were replaced or deleted, in one cache line without `patches`.
+/// One bit for each row of a block.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct RowSet([u64; BLOCK_ROW_COUNT / 64]);
+
+impl RowSet {
+    #[inline]
+    fn contains(&self, index: usize) -> bool {
+        self.0[index / 64] >> (index % 64) & 1 == 1
+    }
+
+    /// The number of members below `index`.
+    #[inline]
+    fn count_before(&self, index: usize) -> usize {
+        let earlier_count: u32 = self.0[..index / 64].iter().map(|it| it.count_ones()).sum();
+        (earlier_count + (self.0[index / 64] & !(u64::MAX << (index % 64))).count_ones()) as usize
+    }
+
+    fn insert(&mut self, index: usize) {
+        self.0[index / 64] |= 1 << (index % 64);
+    }
+}
+
+/// A run in which some rows were replaced or deleted, in one cache line without `patches` and `gaps`.
 #[repr(align(64))]
 struct PatchedRun {
     first_location: Location,
-    /// One bit for each row.
-    is_patched: [u64; BLOCK_ROW_COUNT / 64],
-    /// The location of each row whose bit is set.
-    patches: Vec<Location>,
+    patched_rows: RowSet,
+    /// The location of each of `patched_rows`.
+    patches: Box<[Location]>,
+    /// The rows that take no offset of the run, because they were elsewhere when it was merged.
+    gaps: Option<Box<RowSet>>,
 }
 
 impl PatchedRun {
-    #[inline]
-    fn has_patch(&self, index: usize) -> bool {
-        self.is_patched[index / 64] >> (index % 64) & 1 == 1
+    fn new(first_location: Location) -> Self {
+        Self {
+            first_location,
+            patched_rows: RowSet::default(),
+            patches: Box::default(),
+            gaps: None,
+        }
     }
 
-    /// The position in `patches` that the row has, or would have.
-    #[inline]
-    fn find_patch(&self, index: usize) -> usize {
-        let earlier_count: u32 =
-            self.is_patched[..index / 64].iter().map(|it| it.count_ones()).sum();
-        (earlier_count + (self.is_patched[index / 64] & !(u64::MAX << (index % 64))).count_ones())
-            as usize
+    /// A run of the rows of `slot` that gives exactly `locations`. `None` if it needs too many patches.
+    fn from_locations(locations: &[Location; BLOCK_ROW_COUNT], slot: u32) -> Option<Self> {
+        let first_index = locations.iter().position(|location| location.slot == slot)?;
+        let (mut run, mut gaps) = (Self::new(locations[first_index]), RowSet::default());
+        let (mut next_offset, mut patches) = (run.first_location.offset, Vec::new());
+        let mut offsets =
+            locations.iter().filter(|it| it.slot == slot).map(|it| it.offset).peekable();
+        for (index, &location) in locations.iter().enumerate() {
+            // A row that has left the slot keeps its offset in the fragment.
+            let is_in_run = match location.slot == slot {
+                true => offsets.next().is_some(),
+                false => offsets.peek().is_some_and(|offset| *offset > next_offset),
+            };
+            let run_location = match is_in_run {
+                true => Location { slot, offset: next_offset },
+                false => Location::ABSENT,
+            };
+            next_offset += u32::from(is_in_run);
+            if !is_in_run {
+                gaps.insert(index);
+            }
+            if location != run_location {
+                run.patched_rows.insert(index);
+                patches.push(location);
+            }
+        }
+        run.gaps = (gaps != RowSet::default()).then(|| Box::new(gaps));
+        (patches.len() <= MAX_PATCH_COUNT).then(|| Self { patches: patches.into(), ..run })
     }
 
     #[inline]
     fn get_location(&self, index: usize) -> Location {
-        match self.has_patch(index) {
-            true => self.patches[self.find_patch(index)],
-            false => self.first_location.advance(index),
+        match &self.gaps {
+            _ if self.patched_rows.contains(index) => {
+                self.patches[self.patched_rows.count_before(index)]
+            }
+            None => self.first_location.advance(index),
+            Some(gaps) if gaps.contains(index) => Location::ABSENT,
+            Some(gaps) => self.first_location.advance(index - gaps.count_before(index)),
         }
     }
 
     /// Returns false if there is no room for another patch.
     fn set_location(&mut self, index: usize, location: Location) -> bool {
-        let position = self.find_patch(index);
-        if self.has_patch(index) {
+        let position = self.patched_rows.count_before(index);
+        if self.patched_rows.contains(index) {
             self.patches[position] = location;
         } else if self.patches.len() < MAX_PATCH_COUNT {
-            // Most blocks of a large table have one or two, and `Vec` would start with four.
-            if self.patches.is_empty() {
-                self.patches.reserve_exact(2);
-            }
-            self.patches.insert(position, location);
-            self.is_patched[index / 64] |= 1 << (index % 64);
+            let mut patches = std::mem::take(&mut self.patches).into_vec();
+            patches.reserve_exact(1);
+            patches.insert(position, location);
+            self.patches = patches.into();
+            self.patched_rows.insert(index);
         }
-        self.has_patch(index)
+        self.patched_rows.contains(index)
+    }
+
+    fn get_heap_bytes(&self) -> usize {
+        size_of::<Self>()
+            + size_of_val(&*self.patches)
+            + self.gaps.as_deref().map_or(0, size_of_val)
     }
 }
 
@@ -101,9 +160,7 @@ impl Block {
     fn get_heap_bytes(&self) -> usize {
         match self {
             Self::Run(_) => 0,
-            Self::Patched(run) => {
-                size_of_val(&**run) + run.patches.capacity() * size_of::<Location>()
-            }
+            Self::Patched(run) => run.get_heap_bytes(),
             Self::Array { locations, .. } => size_of_val(&**locations),
         }
     }
@@ -115,11 +172,14 @@ impl Block {
         get_location: impl Fn(usize) -> Location,
     ) {
         if let Self::Run(first_location) = *self {
-            let run =
-                PatchedRun { first_location, is_patched: Default::default(), patches: Vec::new() };
-            *self = Self::Patched(Box::new(run));
+            *self = Self::Patched(Box::new(PatchedRun::new(first_location)));
         }
         if let Self::Patched(run) = self {
+            // Each patch is an allocation, and a range merge replaces nearly all rows.
+            if indexes.len() >= MIN_UNPATCHED_ROW_COUNT {
+                *self = Self::new_array(|index| run.get_location(index));
+                return self.set_locations(indexes, get_location);
+            }
             let is_refused = |index: &usize| !run.set_location(*index, get_location(*index));
             let Some(first_index) = indexes.clone().find(is_refused) else { return };
             indexes.start = first_index;
@@ -177,7 +237,7 @@ impl Blocks {
 }
 
 /// A lookup reads one block, at most one more cache line, and another for a replaced row of a run. A
-/// row takes about 0.1 bytes in a run, 0.4 in an edited run and 8 in any other block, and an edit 8 to 16.
+/// row takes about 0.1 bytes in a run, 0.4 in an edited run and 8 in any other block, and an edit 8.
 #[derive(Default)]
 pub struct LocationMap {
     blocks: Blocks,
@@ -264,6 +324,27 @@ impl LocationMap {
         }
     }
 
+    /// Turns the array that holds `row_id` into a run of `slot`, if most of its rows are in that slot.
+    pub fn compress_block(&mut self, RowId(row_id): RowId, slot: u32) {
+        let number = row_id >> BLOCK_BITS;
+        let Some(Block::Array { row_count, locations }) = self.blocks.get_block(number) else {
+            return;
+        };
+        // A block of fewer rows must stay an array, which is freed with its last row.
+        let is_dense = usize::from(*row_count) > MAX_PATCH_COUNT;
+        let Some(run) = is_dense.then(|| PatchedRun::from_locations(locations, slot)).flatten()
+        else {
+            return;
+        };
+        let block = match run.gaps.is_none() && run.patches.is_empty() {
+            true => Block::Run(run.first_location),
+            false => Block::Patched(Box::new(run)),
+        };
+        self.heap_bytes += block.get_heap_bytes();
+        self.heap_bytes -= self.blocks.take_block(number).as_ref().map_or(0, Block::get_heap_bytes);
+        self.blocks.insert_block(number, block);
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.blocks.dense.capacity() * size_of::<Option<Block>>()
             + self.blocks.sparse.capacity() * size_of::<(u64, Block)>()
@@ -289,6 +370,8 @@ impl LocationMap {
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
     use super::*;
 
     #[test]
@@ -319,6 +402,33 @@ mod tests {
         let locations = [1024, 1025, 1026].map(|row_id| map.get_location(RowId(row_id)));
         let expected = [(1, 7), (0, 1026)].map(|(slot, offset)| Some(Location { slot, offset }));
         assert_eq!(locations, [None, expected[0], expected[1]]);
+    }
+
+    #[test]
+    fn compressed_block_keeps_every_location() {
+        let mut random = SmallRng::seed_from_u64(1);
+        for _ in 0..2000 {
+            let (mut map, mut next_offset) = (LocationMap::default(), random.random_range(0..9));
+            let (edit_share, is_sorted) = (random.random::<f64>().powi(2), random.random_bool(0.8));
+            let mut expected = [None; BLOCK_ROW_COUNT];
+            for (row_id, expected) in (0..).zip(&mut expected) {
+                let is_edited = random.random_bool(edit_share);
+                let offset = if is_sorted { next_offset } else { random.random_range(0..300) };
+                next_offset += u32::from(!is_edited || random.random());
+                *expected = (!is_edited || random.random())
+                    .then_some(Location { slot: is_edited.into(), offset });
+                expected.iter().for_each(|it| map.insert_run(row_id..row_id + 1, *it));
+            }
+            map.compress_block(RowId(0), 0);
+            assert!(!is_sorted || edit_share > 0.3 || map.heap_bytes < 1100);
+            for _ in 0..3 {
+                assert!((0..).zip(expected).all(|(id, it)| map.get_location(RowId(id)) == it));
+                let row_id = random.random_range(0..BLOCK_ROW_COUNT);
+                assert_eq!(map.remove_row(RowId(row_id as u64)), expected[row_id].take());
+            }
+            (0..BLOCK_ROW_COUNT as u64).for_each(|row_id| _ = map.remove_row(RowId(row_id)));
+            assert_eq!(map.heap_bytes, 0);
+        }
     }
 
     #[test]

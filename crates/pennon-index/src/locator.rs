@@ -6,6 +6,7 @@
 //! to pages that exist, and both locations are correct meanwhile.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeSet, VecDeque},
     ops::Range,
     sync::Arc,
@@ -19,7 +20,7 @@ use pennon_core::{
 use smallvec::SmallVec;
 
 use super::{
-    location_map::{Location, LocationMap},
+    location_map::{BLOCK_ROW_COUNT, Location, LocationMap},
     undo_log::UndoLog,
 };
 use crate::{FragmentPages, PageKeys, PageLayout, RecordAddress};
@@ -34,6 +35,9 @@ pub const FRAGMENT_BYTES: usize = 512;
 const PRUNING_DIVISOR: u32 = 12;
 /// Compaction soon replaces a smaller fragment.
 const MIN_PRUNED_FRAGMENT_BYTES: u64 = 64 << 10;
+
+/// The blocks of a smaller fragment stay arrays, in which a lookup has one load less.
+const MIN_COMPRESSED_ROW_COUNT: u32 = 1 << 15;
 
 /// A fragment that the head or the undo log refers to.
 #[repr(align(64))]
@@ -113,7 +117,10 @@ impl RowLocator {
             prunable_fragment_ids: BTreeSet::new(),
             live_row_count: 0,
         };
-        state.fragments.values().for_each(|fragment| locator.add_fragment(fragment, 0, false));
+        // A row of a small fragment then patches a run, instead of starting an array.
+        let mut fragments = Vec::from_iter(state.fragments.values());
+        fragments.sort_by_key(|it| Reverse(it.fragment.physical_row_count));
+        fragments.into_iter().for_each(|fragment| locator.add_fragment(fragment, 0, false));
         locator
     }
 
@@ -313,7 +320,7 @@ impl RowLocator {
         let Some(&slot) = self.slots_by_fragment.get(&fragment.id) else { return };
         // Consecutive rows are inserted together, which keeps whole blocks in constant space.
         let mut run = (0..0, 0);
-        for offset in offsets {
+        for offset in offsets.clone() {
             let Some(row_id) = fragment.row_ids.get_row_id(offset) else { break };
             let Some(location) = self.head_locations.get_location(row_id) else { continue };
             if self.find_successor(location.slot, row_id) != Some(slot) {
@@ -332,6 +339,26 @@ impl RowLocator {
             }
         }
         self.head_locations.insert_run(run.0, Location { slot, offset: run.1 });
+        self.compress_blocks(fragment, slot, offsets);
+    }
+
+    /// Compresses the blocks that end within `offsets` of a large fragment, and have most of their rows there.
+    fn compress_blocks(&mut self, fragment: &Fragment, slot: u32, offsets: Range<u32>) {
+        const STEP: u32 = BLOCK_ROW_COUNT as u32 / 2;
+        let row_ids = &fragment.row_ids;
+        if fragment.physical_row_count < MIN_COMPRESSED_ROW_COUNT || !row_ids.is_sorted() {
+            return;
+        }
+        let find_block = |offset| Some(row_ids.get_row_id(offset)?.0 / BLOCK_ROW_COUNT as u64);
+        let end = offsets.end.min(fragment.physical_row_count);
+        let (open_block, mut last_block) = (find_block(end), None);
+        for offset in (offsets.start.saturating_sub(2 * STEP)..end).step_by(STEP as usize) {
+            let block = find_block(offset);
+            if let Some(number) = block.filter(|_| block != last_block && block != open_block) {
+                self.head_locations.compress_block(RowId(number * BLOCK_ROW_COUNT as u64), slot);
+            }
+            last_block = block;
+        }
     }
 
     /// Call it once for each compacted fragment, after [`Self::move_rows`] has covered all outputs of
@@ -549,5 +576,6 @@ impl RowLocator {
             self.head_locations.insert_run_except(row_ids.clone(), first_location, deleted_row_ids);
             offset = end_offset;
         }
+        self.compress_blocks(&state.fragment, slot, 0..offset);
     }
 }

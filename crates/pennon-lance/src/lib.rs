@@ -63,7 +63,9 @@ pub use lance_namespace::{
     ErrorCode as NamespaceErrorCode, models as namespace_models, schema::arrow_schema_to_json,
 };
 pub use lancedb_schema::convert_to_lancedb_schema;
-pub use lineage::has_long_lineage;
+pub use lineage::{
+    has_long_lineage, lacks_update_versions, read_update_versions, release_update_versions,
+};
 pub use manifest::{
     DECODED_MANIFEST_FACTOR, estimate_generation_memory_bytes, estimate_manifest_memory_bytes,
     estimate_translation_memory_bytes, generate_gateway_manifest, generate_manifest,

@@ -323,6 +323,16 @@ impl RamTier {
         self.index.find_entry(id).iter().for_each(|entry| space.remove_entry(entry));
     }
 
+    /// Removes the single records of an extent. Few exist, so the time is that of the index's misses.
+    pub fn remove_records(&self, key: ExtentKey, record_count: u32) {
+        for start in (0..record_count).step_by(LOOKUP_BATCH_SIZE) {
+            let indexes = (start..record_count).take(LOOKUP_BATCH_SIZE);
+            let ids = indexes.map(|index| EntryId::for_record(key, index));
+            ids.clone().for_each(|id| self.index.prefetch_bucket(self.index.compute_hash(id)));
+            ids.for_each(|id| self.remove_entry(id));
+        }
+    }
+
     pub fn set_queue(&self, key: ExtentKey, mut queue: Queue, is_on_disk: bool) {
         let Some(entry) = self.index.find_entry(EntryId::for_extent(key)) else { return };
         if is_on_disk {

@@ -1,2 +1,3 @@
 mod encodings;
+mod key_runs;
 mod rebase;

@@ -94,11 +94,7 @@ impl ModelTable {
                 .collect(),
             deleted_rows: deleted_keys.iter().filter_map(resolve_key).collect(),
             written_keys: encode_keys(keys.iter().chain(listed_keys).copied()),
-            absent_row_ids: Vec::new(),
-            resolved_next_row_id: 0,
-            omits_columns_since_ms: None,
-            transaction_properties: Default::default(),
-            predecessors: Vec::new(),
+            ..WriteIntent::default()
         }));
         rows.retain(|key, _| !deleted_keys.contains(key));
         let row_ids = delta.get_commit_result().row_ids;
@@ -135,11 +131,7 @@ impl ModelTable {
             replaced_rows: vec![(0, DeletedRow { row_id, address })],
             deleted_rows: Vec::new(),
             written_keys: encode_keys([key]),
-            absent_row_ids: Vec::new(),
-            resolved_next_row_id: 0,
-            omits_columns_since_ms: None,
-            transaction_properties: Default::default(),
-            predecessors: Vec::new(),
+            ..WriteIntent::default()
         }));
         let row = (delta.get_commit_result().row_ids.get_row_id(0)?, delta.version);
         delta.operation = Operation::Lance { transaction: Default::default(), is_row_level: true };

@@ -61,7 +61,7 @@ impl Simulation {
             true => drop(self.index.apply_delta_and_truncate(delta)),
             false => self.index.apply_delta(delta),
         }
-        let mut keys = delta.change.written_keys.iter().map(|key| KeyDigest::new(&key));
+        let mut keys = KeyDigest::iter_written(&delta.change.written_keys);
         let slice = self.get_reader().get_plan_slice();
         for state in self.index.list_keyed_fragments(delta) {
             let runs = list_runs(&state.fragment, slice);

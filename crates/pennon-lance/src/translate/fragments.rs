@@ -16,15 +16,11 @@ use lance_table::{
         },
     },
     rowids::{
-        RowIdSequence as LanceRowIds, read_row_ids,
-        segment::U64Segment,
-        version::{RowDatasetVersionSequence, read_dataset_versions},
+        RowIdSequence as LanceRowIds, read_row_ids, segment::U64Segment,
+        version::read_dataset_versions,
     },
 };
-use lance_table_runtime::{
-    FileFragment,
-    rowids::{read_spilled_row_ids, read_spilled_versions},
-};
+use lance_table_runtime::{FileFragment, rowids::read_spilled_row_ids};
 use pennon_core::{
     DataFile, Deletions, Error, ErrorKind, FileLocation, Fragment, FragmentId, FragmentState,
     Lineage, Result, RowAddress, RowId, RowIdSequence, TableState, Version, VersionSequence,
@@ -34,8 +30,12 @@ use prost::Message;
 
 use super::{TableSource, deletion_files::read_deleted_offsets, files::check_new_file};
 use crate::{
-    TableSchema, error::Context, fragment::decode_file_message,
-    names::is_generated_deletion_file_id, source::FragmentStore,
+    TableSchema,
+    error::Context,
+    fragment::decode_file_message,
+    lineage::{convert_versions, read_version_column, release_update_versions},
+    names::is_generated_deletion_file_id,
+    source::FragmentStore,
 };
 
 /// The fragments whose files are read at one time.
@@ -172,10 +172,12 @@ impl<'a> FragmentTranslator<'a> {
             fragment.row_ids.push_range(first_id..first_id + u64::from(physical_row_count));
         }
         // A client may encode the same sequences differently.
-        Ok(base_fragment
-            .filter(|base| ***base == fragment)
-            .cloned()
-            .unwrap_or_else(|| fragment.into()))
+        let find_base =
+            |fragment: &Fragment| base_fragment.filter(|it| ***it == *fragment).cloned();
+        Ok(find_base(&fragment).unwrap_or_else(|| {
+            release_update_versions(&mut fragment);
+            find_base(&fragment).unwrap_or_else(|| fragment.into())
+        }))
     }
 
     /// Returns the files and their row count. A file of `base_files` keeps its id and location.
@@ -319,34 +321,27 @@ impl<'a> FragmentTranslator<'a> {
     ) -> Result<Lineage> {
         let row_count = fragment.physical_row_count;
         let read_column = |field_id| {
-            self.open_files(fragment).run_operation(
-                self.schema,
-                row_count,
-                move |file: FileFragment| async move {
-                    read_spilled_versions(file.table(), file.metadata(), field_id).await
-                },
-            )
+            read_version_column(self.schema, self.open_files(fragment), row_count, field_id)
         };
-        let decode =
-            |bytes| read_dataset_versions(bytes).or_invalid("cannot decode its row versions");
+        let decode = |bytes| {
+            let versions = read_dataset_versions(bytes);
+            convert_versions(&versions.or_invalid("cannot decode its row versions")?, row_count)
+        };
         let created_at = match &message.created_at_version_sequence {
             Some(InlineCreatedAtVersions(bytes)) => decode(bytes)?,
             Some(ColumnCreatedAtVersions(_)) => {
                 read_column(ROW_CREATED_AT_VERSION_FIELD_ID).await?
             }
-            None => Default::default(),
+            None => VersionSequence::from_run(Version::FIRST, row_count),
         };
         let last_updated_at = match &message.last_updated_at_version_sequence {
             Some(InlineLastUpdatedAtVersions(bytes)) => decode(bytes)?,
             Some(ColumnLastUpdatedAtVersions(_)) => {
                 read_column(ROW_LAST_UPDATED_AT_VERSION_FIELD_ID).await?
             }
-            None => Default::default(),
+            None => VersionSequence::from_run(Version::FIRST, row_count),
         };
-        Ok(Lineage {
-            created_at: convert_versions(&created_at, row_count)?,
-            last_updated_at: convert_versions(&last_updated_at, row_count)?,
-        })
+        Ok(Lineage { created_at, last_updated_at })
     }
 
     fn open_files(&self, fragment: &Fragment) -> FragmentStore {
@@ -373,22 +368,4 @@ fn list_spilled_sequences(message: &pb::DataFragment) -> pb::DataFragment {
             .filter(|sequence| matches!(sequence, ColumnLastUpdatedAtVersions(_))),
         ..Default::default()
     }
-}
-
-/// As in Lance, a row with no recorded version has version 1.
-fn convert_versions(
-    versions: &RowDatasetVersionSequence,
-    row_count: u32,
-) -> Result<VersionSequence> {
-    let mut sequence = VersionSequence::default();
-    for run in &versions.runs {
-        ensure!(
-            run.len() <= (row_count - sequence.get_row_count()) as usize,
-            InvalidInput,
-            "it has more row versions than its {row_count} rows"
-        );
-        sequence.push_run(Version(run.version), run.len() as u32);
-    }
-    sequence.push_run(Version::FIRST, row_count - sequence.get_row_count());
-    Ok(sequence)
 }

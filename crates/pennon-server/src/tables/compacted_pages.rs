@@ -30,6 +30,12 @@ const REMOVAL_DELAY: Duration = Duration::from_millis(500);
 /// The sources that are retired under one acquisition of the index's lock.
 const RETIREMENT_BATCH_SIZE: usize = 64;
 
+/// The size of a file of wide rows that takes as long to merge, or to follow in the cache.
+pub(crate) fn estimate_merge_work_bytes(size_bytes: u64, row_count: u64) -> u64 {
+    const MIN_BYTES_PER_ROW: u64 = 64;
+    size_bytes.max(row_count * MIN_BYTES_PER_ROW)
+}
+
 impl TableRegistry {
     /// Returns once `index` has no pending compaction.
     pub(super) async fn process_compactions(

@@ -12,7 +12,7 @@ use pennon_core::{
 use pennon_index::{FragmentPages, MAX_INLINE_KEY_COUNT, PageKeys, RowIndex};
 use pennon_lance::find_key_column;
 
-use super::{SharedRowIndex, Table, TableRegistry, table::HistoryState};
+use super::{SharedRowIndex, Table, TableRegistry, estimate_merge_work_bytes, table::HistoryState};
 
 /// An estimate of the undo entry of a replaced or deleted row.
 const UNDO_BYTES_PER_ROW: usize = 96;
@@ -198,8 +198,13 @@ impl Table {
         if delta.operation == Operation::Compaction {
             let task = registry.clone().process_compactions(self.clone(), index.clone());
             let outputs = delta.change.added_fragments.iter();
-            let size_bytes = outputs.map(|state| state.fragment.get_size_bytes()).sum();
-            let handle = registry.runtime.background.select_merge_handle(size_bytes);
+            let work_bytes = outputs.map(|FragmentState { fragment, .. }| {
+                estimate_merge_work_bytes(
+                    fragment.get_size_bytes(),
+                    fragment.physical_row_count.into(),
+                )
+            });
+            let handle = registry.runtime.background.select_merge_handle(work_bytes.sum());
             registry.spawn_table_task("compacted pages", self, handle, task);
         }
     }

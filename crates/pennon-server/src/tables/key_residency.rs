@@ -259,14 +259,14 @@ impl TableRegistry {
             return;
         }
         let slices = self.cluster.find_key_slices(delta.table_id);
-        let mut keys = delta.change.written_keys.iter();
+        let mut keys = KeyDigest::iter_written(&delta.change.written_keys);
         for state in index.read(|index| index.list_keyed_fragments(delta)).await {
             let slices =
                 slices.filter(|_| state.fragment.physical_row_count >= MIN_SLICED_ROW_COUNT);
             for run in source.list_slice_runs(&state.fragment, slices.map(|_| KeySlice::FIRST)) {
                 let offsets = run.offsets.clone().filter(|&offset| !state.is_deleted(offset));
                 let mut entries = offsets.zip(&mut keys);
-                let digests = entries.by_ref().map(|(offset, key)| (KeyDigest::new(&key), offset));
+                let digests = entries.by_ref().map(|(offset, key)| (key, offset));
                 match slices {
                     Some(slices) => self.pages.insert_sliced_runs(&run, slices, digests).await,
                     None => self.pages.insert_key_run(&run, digests).await,

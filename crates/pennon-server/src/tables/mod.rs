@@ -22,6 +22,7 @@ mod table;
 mod tests;
 mod versions;
 
+pub(crate) use compacted_pages::estimate_merge_work_bytes;
 pub(crate) use lookup::ReferencedRows;
 pub(crate) use pinned_reads::FetchTable;
 pub(crate) use registry::{FeedAttachment, FeedReceiver, TableRegistry};

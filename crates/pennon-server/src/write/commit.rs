@@ -356,6 +356,7 @@ impl<'a> Write<'a> {
         write.omits_columns_since_ms =
             self.may_omit_columns.then_some(self.transaction.started_at_ms);
         write.fragments = fragments;
+        write.compress_keys();
         let (table_id, intent) = (self.options.table_id, Intent::Write(write));
         CommitRequest { transaction_id: self.transaction.get_id(), table_id, intent }
     }

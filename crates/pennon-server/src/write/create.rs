@@ -126,7 +126,8 @@ async fn create_table_from_input(
         };
         let (staged, _memory) = stager.stage_input(&mut input, false).await?;
         let (fragments, written_keys) = (staged.fragments, staged.keys);
-        let write = WriteIntent { fragments, written_keys, ..WriteIntent::default() };
+        let mut write = WriteIntent { fragments, written_keys, ..WriteIntent::default() };
+        write.compress_keys();
         let request = CommitRequest {
             transaction_id,
             table_id,

@@ -7,7 +7,10 @@ mod chunks;
 mod cold_queue;
 mod output_copy;
 mod planner;
+#[cfg(test)]
+mod range_tests;
 mod rewrite;
+mod row_ranges;
 mod stalled_reads;
 mod store_rows;
 
@@ -31,6 +34,7 @@ use self::{
         CompactionPlan, MAX_SOURCE_COUNT, MIN_SOURCE_COUNT, PlanLimits, Planner, create_planner,
         find_merging_shard,
     },
+    row_ranges::RowRanges,
 };
 use crate::{
     cluster::ClusterView,
@@ -142,7 +146,11 @@ impl TableSchedule {
         let placement =
             cluster.catalog.read_metadata(|it| it.placements.get(&state.table_id).cloned());
         let placement = placement.unwrap_or_default();
-        let find_shard = |fragment: &Fragment| find_merging_shard(&placement, fragment);
+        let ranges = RowRanges::new(state);
+        // One node merges a base and its overlays, whichever shards they are in.
+        let find_shard = |fragment: &Fragment| {
+            find_merging_shard(&placement, ranges.find_base(fragment).unwrap_or(fragment))
+        };
         let is_excluded = |FragmentState { fragment, .. }: &FragmentState| {
             let replicas = placement.get_replicas(find_shard(fragment).unwrap_or(0));
             self.busy_ids.contains(&fragment.id)
@@ -160,7 +168,14 @@ impl TableSchedule {
             let hold_count = holds.iter().filter(|is_held| is_held(fragment.id.0)).count();
             (find_shard(fragment), omitted_field_ids, hold_count)
         };
-        create_planner(state, is_excluded, get_group, cluster.catalog.get_time_ms(), is_cache_full)
+        create_planner(
+            state,
+            &ranges,
+            is_excluded,
+            get_group,
+            cluster.catalog.get_time_ms(),
+            is_cache_full,
+        )
     }
 
     fn record_failure(&mut self, error: &Error) {
@@ -176,6 +191,7 @@ struct FinishedMerge {
     table_id: TableId,
     source_ids: Vec<FragmentId>,
     estimated_bytes: u64,
+    is_large: bool,
     /// `None` unless the merge is cold.
     urgency: Option<Urgency>,
     /// The sources that cannot be merged.
@@ -402,7 +418,7 @@ impl Scheduler {
         };
         // A large source that must wait does not hold up the small ones behind it.
         std::iter::from_fn(|| planner.take_plan(limits))
-            .find(|plan| admits_large_merge || plan.estimated_bytes <= LARGE_MERGE_BYTES)
+            .find(|plan| admits_large_merge || plan.estimate_work_bytes() <= LARGE_MERGE_BYTES)
             .filter(|plan| {
                 plan.sources.len() >= MIN_DELAYED_SOURCE_COUNT
                     || !self.compactor.writer.is_compaction_delayed(state.table_id)
@@ -430,25 +446,26 @@ impl Scheduler {
         let waiting_tables = self.cold_queue.waiting_tables.clone();
         let stall_policy = stalled_reads::StallPolicy { table_id, timeout, waiting_tables };
         self.merges_per_s += RATE_WEIGHT / PLANNING_INTERVAL.as_secs_f64();
-        let estimated_bytes = plan.estimated_bytes;
-        self.large_merge_count += usize::from(estimated_bytes > LARGE_MERGE_BYTES);
+        let (estimated_bytes, work_bytes) = (plan.estimated_bytes, plan.estimate_work_bytes());
+        let is_large = work_bytes > LARGE_MERGE_BYTES;
+        self.large_merge_count += usize::from(is_large);
         let (compactor, table, state) = (self.compactor.clone(), table.clone(), state.clone());
-        let handle = compactor.runtime.background.select_merge_handle(plan.estimated_bytes).clone();
+        let handle = compactor.runtime.background.select_merge_handle(work_bytes).clone();
         let merge = async move {
             let merge =
                 stall_policy.run_merge(rewrite::merge_fragments(&compactor, &table, &state, plan));
             let result =
                 compactor.runtime.failures.run_table_job("compaction", table_id, merge).await;
-            FinishedMerge { table_id, source_ids, estimated_bytes, urgency, result }
+            FinishedMerge { table_id, source_ids, estimated_bytes, is_large, urgency, result }
         };
         self.merges.spawn_on(merge, &handle);
     }
 
     fn finish_merge(
         &mut self,
-        FinishedMerge { table_id, source_ids, estimated_bytes, urgency, result }: FinishedMerge,
+        FinishedMerge { table_id, source_ids, estimated_bytes, is_large, urgency, result }: FinishedMerge,
     ) {
-        self.large_merge_count -= usize::from(estimated_bytes > LARGE_MERGE_BYTES);
+        self.large_merge_count -= usize::from(is_large);
         if let Some(urgency) = urgency {
             self.cold_queue.record_end(urgency, estimated_bytes);
         }

@@ -5,6 +5,9 @@ use std::{collections::BTreeMap, ops::Range};
 use pennon_core::{DataFile, FileLocation, Fragment, FragmentState, TablePlacement, TableState};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::row_ranges::{RangeClass, RowRanges};
+use crate::tables::estimate_merge_work_bytes;
+
 /// A merge that nothing forces makes its largest source at least this many times larger, so a row
 /// is rewritten once for each such factor of growth. The size of a source includes its deleted rows.
 /// Otherwise a few edits would let all fragments of a table fit an output at the same time.
@@ -37,6 +40,9 @@ const MAX_DELETED_SHARES: Range<f64> = 0.6..0.7;
 /// The same, in a table that has had no commit for `IDLE_TIME_MS`.
 const MAX_IDLE_DELETED_SHARE: f64 = 0.1;
 const IDLE_TIME_MS: u64 = 300_000;
+/// A base merges with its overlays once they have this share of its rows. A lower share takes less
+/// memory on every node, and rewrites more rows. It differs by fragment too.
+const MAX_OVERLAY_SHARES: Range<f64> = 0.15..0.25;
 /// An index of row addresses keeps its coverage of a fragment with this many live rows.
 const MIN_ADDRESS_INDEXED_ROW_COUNT: u32 = 1024;
 /// A manifest takes 4 bytes for each row whose id is out of order. Once a table has this many such
@@ -49,8 +55,23 @@ const SAMPLED_RANGE_COUNT: usize = 64;
 pub struct CompactionPlan {
     pub sources: Vec<FragmentState>,
     pub estimated_bytes: u64,
-    /// Whether a source has so many deleted or unsorted rows that it must be rewritten.
+    /// Whether a source has so many deleted, unsorted or scattered rows that it must be rewritten.
     pub reclaims_space: bool,
+}
+
+impl CompactionPlan {
+    pub fn estimate_work_bytes(&self) -> u64 {
+        let row_count = self.sources.iter().map(|it| u64::from(it.get_live_row_count())).sum();
+        estimate_merge_work_bytes(self.estimated_bytes, row_count)
+    }
+
+    fn from_candidates(candidates: &[Candidate]) -> Self {
+        Self {
+            sources: candidates.iter().map(|candidate| candidate.state.clone()).collect(),
+            estimated_bytes: candidates.iter().map(|candidate| candidate.live_bytes).sum(),
+            reclaims_space: candidates.iter().any(|candidate| candidate.is_sparse),
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -79,6 +100,8 @@ impl Candidate<'_> {
 #[derive(Default)]
 pub struct Planner<'a> {
     groups: Vec<Vec<Candidate<'a>>>,
+    /// Each has a base that is due, and then its overlays.
+    range_merges: Vec<Vec<Candidate<'a>>>,
     table_bytes: u64,
 }
 
@@ -91,13 +114,15 @@ impl Planner<'_> {
 
     /// The next merge. Later ones do not have its sources.
     pub fn take_plan(&mut self, limits: PlanLimits) -> Option<CompactionPlan> {
-        self.groups.iter_mut().find_map(|candidates| take_group_plan(candidates, limits))
+        let plan = self.groups.iter_mut().find_map(|group| take_group_plan(group, limits));
+        plan.or_else(|| Some(plan_range_merge(&self.range_merges.pop()?, limits)))
     }
 
     pub fn retain_fragments(&mut self, is_retained: impl Fn(&FragmentState) -> bool) {
         self.groups
             .iter_mut()
             .for_each(|group| group.retain(|candidate| is_retained(candidate.state)));
+        self.range_merges.retain(|group| group.iter().all(|it| is_retained(it.state)));
     }
 }
 
@@ -119,13 +144,14 @@ pub fn find_next_merge_time_ms(table: &TableState) -> Option<u64> {
 
 /// Plans merges among the fragments that are not `is_excluded`. The sources of a merge have the same
 /// result of `get_group`.
-pub fn create_planner<G: Ord>(
-    table: &TableState,
+pub fn create_planner<'a, G: Ord + Clone>(
+    table: &'a TableState,
+    ranges: &RowRanges,
     is_excluded: impl Fn(&FragmentState) -> bool,
     get_group: impl Fn(&Fragment) -> G,
     now_ms: u64,
     is_cache_full: bool,
-) -> Planner<'_> {
+) -> Planner<'a> {
     // Without stable row ids, a merge would change the ids that readers hold.
     if !table.definition.has_stable_row_ids {
         return Planner::default();
@@ -167,9 +193,11 @@ pub fn create_planner<G: Ord>(
             false => select_by_hash(MAX_DELETED_SHARES, table.table_id.0 << 32 | u64::from(id.0)),
         };
         let size_bytes = fragment.get_size_bytes();
-        let is_sparse =
-            1.0 - live_share >= max_deleted_share || needs_sorting && is_unsorted(state);
-        groups.entry((row_id_indexes, get_group(fragment))).or_default().push(Candidate {
+        let is_sparse = 1.0 - live_share >= max_deleted_share
+            || needs_sorting && is_unsorted(state)
+            || ranges.needs_cut(fragment, live_row_count);
+        let class = ranges.classify_fragment(fragment);
+        groups.entry((class, (row_id_indexes, get_group(fragment)))).or_default().push(Candidate {
             state,
             size_bytes,
             live_bytes: (size_bytes as f64 * live_share) as u64,
@@ -178,6 +206,7 @@ pub fn create_planner<G: Ord>(
             is_forced: is_overdue || is_sparse,
         });
     }
+    let range_merges = take_range_merges(&mut groups);
     for candidates in groups.values_mut() {
         // Small commits merge in their order, so that consecutive row ids stay together.
         candidates.sort_by_key(|candidate| {
@@ -186,7 +215,44 @@ pub fn create_planner<G: Ord>(
         });
     }
     let table_bytes = table.fragments.values().map(|it| it.fragment.get_size_bytes()).sum();
-    Planner { groups: groups.into_values().collect(), table_bytes }
+    Planner { groups: groups.into_values().collect(), range_merges, table_bytes }
+}
+
+/// Removes each base that is due from `groups`, with its overlays. The most overdue one is the last.
+fn take_range_merges<'a, G: Ord + Clone>(
+    groups: &mut BTreeMap<(RangeClass, G), Vec<Candidate<'a>>>,
+) -> Vec<Vec<Candidate<'a>>> {
+    let (base_groups, mut merges) =
+        (Vec::from_iter(groups.extract_if(.., |key, _| key.0 == RangeClass::Base)), Vec::new());
+    for ((_, group), bases) in base_groups {
+        for base in bases {
+            let Fragment { id, physical_row_count, .. } = *base.state.fragment;
+            let key = (RangeClass::Overlay(id), group.clone());
+            let overlays = groups.get(&key).into_iter().flatten();
+            let row_count: f64 = overlays.map(|it| f64::from(it.state.get_live_row_count())).sum();
+            let share = row_count / f64::from(physical_row_count);
+            let is_due = base.is_forced || share >= select_by_hash(MAX_OVERLAY_SHARES, id.0.into());
+            match is_due.then(|| groups.remove(&key)).flatten() {
+                Some(overlays) => {
+                    merges.push((share, [base].into_iter().chain(overlays).collect()))
+                }
+                None => groups.entry((RangeClass::Base, group.clone())).or_default().push(base),
+            }
+        }
+    }
+    merges.sort_by(|left, right| left.0.total_cmp(&right.0));
+    merges.into_iter().map(|merge| merge.1).collect()
+}
+
+/// The output has about the size of the base, unless the ranges of several bases overlap.
+fn plan_range_merge(candidates: &[Candidate], limits: PlanLimits) -> CompactionPlan {
+    let base_row_count = candidates[0].state.fragment.physical_row_count;
+    let (max_row_count, mut row_count) = (MAX_OUTPUT_ROW_COUNT.max(base_row_count.into()), 0);
+    let fitting_candidates = candidates.iter().take(limits.max_source_count).take_while(|it| {
+        row_count += u64::from(it.state.get_live_row_count());
+        row_count <= max_row_count
+    });
+    CompactionPlan::from_candidates(&candidates[..fitting_candidates.count().max(2)])
 }
 
 /// The shard whose primary merges `fragment`, with others of that shard alone. `None` for the
@@ -227,13 +293,10 @@ fn take_group_plan(
         if is_due
             && (candidate.is_required() || candidate.size_bytes * GROWTH_FACTOR <= total_bytes)
         {
-            best_prefix = Some((index + 1, total_bytes));
+            best_prefix = Some(index + 1);
         }
     }
-    let (source_count, estimated_bytes) = best_prefix?;
-    let reclaims_space = candidates[..source_count].iter().any(|candidate| candidate.is_sparse);
-    let sources = candidates.drain(..source_count).map(|it| it.state.clone()).collect();
-    Some(CompactionPlan { sources, estimated_bytes, reclaims_space })
+    Some(CompactionPlan::from_candidates(candidates.drain(..best_prefix?).as_slice()))
 }
 
 #[cfg(test)]
@@ -291,7 +354,8 @@ mod tests {
             max_source_count: MAX_SOURCE_COUNT,
             max_output_bytes: 128 << 20,
         };
-        let plan = create_planner(table, |_| false, |_| (), now_ms, false).take_plan(limits);
+        let plan = create_planner(table, &RowRanges::new(table), |_| false, |_| (), now_ms, false)
+            .take_plan(limits);
         plan.iter().flat_map(|plan| &plan.sources).map(|state| state.fragment.id.0).collect()
     }
 
@@ -341,7 +405,8 @@ mod tests {
         {
             let mut table = create_table();
             (0..fragment_count).for_each(|_| add_fragment(&mut table, 16_384, false, 0));
-            let mut planner = create_planner(&table, |_| false, |_| (), 0, false);
+            let mut planner =
+                create_planner(&table, &RowRanges::new(&table), |_| false, |_| (), 0, false);
             let plan = planner.take_plan(PlanLimits {
                 min_source_count: MIN_SOURCE_COUNT,
                 max_source_count: MAX_SOURCE_COUNT,
@@ -373,7 +438,8 @@ mod tests {
                 max_source_count: MAX_SOURCE_COUNT,
                 max_output_bytes: 128 << 20,
             };
-            let mut planner = create_planner(&table, |_| false, |_| (), 0, false);
+            let mut planner =
+                create_planner(&table, &RowRanges::new(&table), |_| false, |_| (), 0, false);
             std::iter::from_fn(|| planner.take_plan(limits)).flat_map(|plan| plan.sources).count()
         };
         assert_eq!([0, 10, 50, 71].map(&mut count_due_fragments), [0, 0, 0, 100]);

@@ -5,13 +5,16 @@ use std::{iter, sync::Arc};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use pennon_core::{
     CommitRequest, CompactionIntent, DataFile, Error, ErrorKind, FileLocation, Fragment,
     FragmentId, FragmentState, Intent, Lineage, Result, TableInfo, TablePlacement, TableState,
     Version, VersionSequence, layout,
 };
-use pennon_lance::{DictionaryBudget, FileEncoder, TableSchema, encode_file, has_long_lineage};
+use pennon_lance::{
+    DictionaryBudget, FileEncoder, TableSchema, encode_file, has_long_lineage,
+    lacks_update_versions, read_update_versions, release_update_versions,
+};
 use pennon_rows::measure_json_tree;
 use pennon_store::{Priority, Upload};
 
@@ -20,6 +23,8 @@ use super::{
     chunks::{CHUNK_BYTES, ChunkReader, SourceRow},
     output_copy::OutputCopy,
     planner::CompactionPlan,
+    row_ranges::{RangeClass, RowRanges},
+    stalled_reads::run_reads,
 };
 use crate::{
     pages::{KeyEntries, RowSource},
@@ -33,6 +38,7 @@ const MIN_MEAN_OUTPUT_BYTES: u64 = 256 << 10;
 const MAX_UNCUT_BYTES: u64 = 64 << 20;
 /// The files of one merge whose uploads finish together.
 const UPLOAD_CONCURRENCY: usize = 16;
+const LINEAGE_READ_CONCURRENCY: usize = 8;
 const MAX_PENDING_UPLOAD_BYTES: usize = 16 << 20;
 
 /// A file whose upload lacks its last request.
@@ -119,7 +125,7 @@ async fn count_fitting_sources(
         return Ok(plan.sources.len());
     };
     let mut reader = ChunkReader::open(&compactor.tables, table, state, &plan.sources, 0).await?;
-    let mut rows = list_source_rows(plan);
+    let mut rows = list_source_rows(&plan.sources);
     rows.sort_by_key(|row| row.source_index);
     for mut source_rows in rows.chunk_by(|left, right| left.source_index == right.source_index) {
         let source_index = source_rows[0].source_index as usize;
@@ -142,13 +148,14 @@ async fn write_fragments(
     let estimated_bytes = plan.estimated_bytes as usize;
     let mut reader =
         ChunkReader::open(&compactor.tables, table, state, &plan.sources, estimated_bytes).await?;
-    let (rows, shard_map) =
-        (list_source_rows(plan), compactor.cluster.find_shard_map(state.table_id));
+    let row_source = table.get_row_source(&state.definition)?;
+    let rows = list_source_rows(&restore_lineage(compactor, &row_source, &plan.sources).await?);
+    let shard_map = compactor.cluster.find_shard_map(state.table_id);
     // The nodes that look up the keys lack the rows from which they would build the key runs.
-    let key_source = table.get_row_source(&state.definition)?;
-    let key_source = shard_map.is_some().then_some(&key_source);
+    let key_source = shard_map.is_some().then_some(&row_source);
+    let outputs = cut_outputs(state, plan, &rows, shard_map.as_deref());
     let (mut fragments, mut uploads, mut pending_row_count) = (Vec::new(), Vec::new(), 0);
-    for output_rows in cut_rows(&rows, shard_map.as_deref(), plan.estimated_bytes) {
+    for output_rows in outputs {
         let output_bytes = estimated_bytes * output_rows.len() / rows.len();
         let copy = OutputCopy::reserve(compactor, table, state, output_bytes);
         let file = write_file(compactor, schema, state, &mut reader, output_rows, key_source, copy)
@@ -166,7 +173,23 @@ async fn write_fragments(
     Ok(fragments)
 }
 
-/// The rows of each output file: one for each shard, unless those would be too small.
+/// The rows of each output file. A merge of a base keeps its range.
+pub(super) fn cut_outputs<'a>(
+    state: &TableState,
+    plan: &CompactionPlan,
+    rows: &'a [SourceRow],
+    shard_map: Option<&TablePlacement>,
+) -> Vec<&'a [SourceRow]> {
+    let (ranges, outputs) =
+        (RowRanges::new(state), cut_rows(rows, shard_map, plan.estimated_bytes));
+    let is_base = |it: &FragmentState| ranges.classify_fragment(&it.fragment) == RangeClass::Base;
+    match plan.sources.iter().any(is_base) {
+        true => outputs,
+        false => outputs.into_iter().flat_map(|rows| ranges.cut_rows(rows)).collect(),
+    }
+}
+
+/// One part for each shard, unless those would be too small.
 fn cut_rows<'a>(
     rows: &'a [SourceRow],
     shard_map: Option<&TablePlacement>,
@@ -208,14 +231,39 @@ async fn commit_merge(
     Ok(())
 }
 
+/// `sources`, with the lineage that only their files have.
+async fn restore_lineage(
+    compactor: &Compactor,
+    row_source: &RowSource,
+    sources: &[FragmentState],
+) -> Result<Vec<FragmentState>> {
+    let restore_source = |mut source: FragmentState| async move {
+        if lacks_update_versions(&source.fragment) {
+            let (fragment, schema) =
+                (Arc::make_mut(&mut source.fragment), &row_source.schemas.lance);
+            let offsets = 0..fragment.physical_row_count;
+            let files = (compactor.pages)
+                .open_range_reader(row_source, fragment, &offsets, Priority::Maintenance)
+                .await?;
+            let versions = run_reads(read_update_versions(schema, fragment, files)).await?;
+            fragment.lineage.last_updated_at = versions;
+            metrics::counter!("pennon_lineage_reads_total").increment(1);
+        }
+        Ok(source)
+    };
+    let reads = stream::iter(sources.to_vec()).map(restore_source);
+    reads.buffered(LINEAGE_READ_CONCURRENCY).try_collect().boxed().await
+}
+
 /// Sorted by row id, which keeps the row id sequence short and searchable.
-fn list_source_rows(plan: &CompactionPlan) -> Vec<SourceRow> {
+pub(super) fn list_source_rows(sources: &[FragmentState]) -> Vec<SourceRow> {
     // Lance reads missing lineage as version 1.
     fn iter_versions(sequence: &VersionSequence) -> impl Iterator<Item = Version> {
         sequence.iter().chain(iter::repeat(Version::FIRST))
     }
-    let mut rows = Vec::new();
-    for (source_index, source) in (0..).zip(&plan.sources) {
+    let row_count = sources.iter().map(|source| source.get_live_row_count() as usize).sum();
+    let mut rows = Vec::with_capacity(row_count);
+    for (source_index, source) in (0..).zip(sources) {
         let Fragment { row_ids, lineage, .. } = source.fragment.as_ref();
         let versions =
             iter_versions(&lineage.created_at).zip(iter_versions(&lineage.last_updated_at));
@@ -286,6 +334,7 @@ async fn write_file(
         encoder.finish().await?
     };
     drop(batch);
+    release_update_versions(&mut fragment);
     for data in remaining_data {
         copy = copy.and_then(|copy| copy.append(&data));
         upload.write(data).await?;
