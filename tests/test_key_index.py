@@ -124,6 +124,42 @@ def test_small_table_answers_from_ram_after_a_restart(cluster: Cluster, node: No
         assert read_metric(node, "pennon_key_probes_total") == 0
 
 
+def test_consecutive_keys_take_no_memory_and_no_page(cluster: Cluster, node: Node) -> None:
+    def make_rows(keys, offset=0):
+        return pa.table({"id": np.asarray(keys, np.int64), "value": np.asarray(keys, int) + offset})
+
+    def get_values(source):
+        return source.get([-1, *NUMBERS, ROW_COUNT])["value"].to_pylist()[1:-1]
+
+    table = connect(cluster).create_table("t", make_rows([]), primary_key="id")
+    for block_index in [3, 0, 5, 1, 4, 2]:
+        keys = COMMIT_ROW_COUNT * block_index + np.arange(COMMIT_ROW_COUNT)
+        loaded_version = table.append(make_rows(keys)).version
+    with pytest.raises(pennon.DuplicateKeyError):
+        table.append(make_rows(range(ROW_COUNT - 1, ROW_COUNT + 9000)))
+    table.upsert(make_rows(NUMBERS[:10], 1))
+    table.delete(keys=NUMBERS[5:15])
+    table.append(make_rows([NUMBERS[14]], 2))
+    head_values = [*(it + 1 for it in NUMBERS[:5]), *[None] * 9, NUMBERS[14] + 2, *NUMBERS[15:]]
+    assert get_values(table) == head_values
+    assert read_metric(node, "pennon_key_probes_total") == 0
+    stop_node(node)
+    with start_node(node) as node:
+        table, remote_table = connect(cluster).open_table("t"), RemoteTable(cluster.api, "t")
+        assert get_values(table) == head_values
+        assert get_values(table.snapshot(loaded_version)) == NUMBERS
+        remote_table.open_lance().add_columns({"doubled": "value * 2"})
+        assert get_values(table) == head_values
+        assert read_metric(node, "pennon_loaded_keys_total") < 100
+        assert read_metric(node, "pennon_key_run_builds_total") <= 4
+
+        remote_table.open_lance().update({"id": "-1"}, where=f"id = {NUMBERS[-1]}")
+        assert table.get([-1, NUMBERS[-1]])["value"].to_pylist() == [NUMBERS[-1], None]
+        # These keys are consecutive, and their row ids are not.
+        table.upsert(make_rows(range(95_000, 105_000), 7).append_column("doubled", [[0] * 10_000]))
+        assert table.get([95_000, 104_999])["value"].to_pylist() == [95_007, 105_006]
+
+
 def test_bulk_commits_leave_memory_early_and_stay_readable(tmp_path: Path) -> None:
     with start_cluster(tmp_path, *CLUSTER_ARGUMENTS) as cluster:
         (node,), numbers = cluster.get_nodes("cache"), np.arange(140_000)

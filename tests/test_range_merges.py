@@ -3,10 +3,10 @@
 import shutil
 import signal
 from contextlib import ExitStack
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pytest
 from bucket import LINEAGE_COLUMNS
 from cluster import RemoteTable, start_cluster, wait_until
 from node_process import start_node, stop_node
@@ -16,33 +16,35 @@ import pennon
 APPEND_ROW_COUNT = 100_000
 ROW_COUNT = 16 * APPEND_ROW_COUNT
 EDIT_ROW_COUNT = 8000
-KEY_MULTIPLIER = 1_000_003
 DELETED = -1
 
 
-def make_rows(row_ids, value):
-    return pa.table({"id": row_ids * KEY_MULTIPLIER, "value": np.full(len(row_ids), value)})
+def make_rows(row_ids, value, key_step):
+    return pa.table({"id": row_ids * key_step, "value": np.full(len(row_ids), value)})
 
 
-def check_snapshot(snapshot, values, random):
+def check_snapshot(snapshot, values, random, key_step):
     row_ids = random.choice(np.flatnonzero(values != DELETED), 2000)
     for rows in [
         snapshot.take(row_ids.tolist()),
-        snapshot.get((row_ids * KEY_MULTIPLIER).tolist()),
+        snapshot.get((row_ids * key_step).tolist()),
     ]:
-        assert np.array_equal(rows["id"], row_ids * KEY_MULTIPLIER)
+        assert np.array_equal(rows["id"], row_ids * key_step)
         assert np.array_equal(rows["value"], values[row_ids])
 
 
-def test_range_merges_keep_pins_and_lineage_through_the_loss_of_a_node(tmp_path: Path) -> None:
+@pytest.mark.parametrize("key_step", [1, 1_000_003])
+def test_range_merges_keep_pins_and_lineage_through_the_loss_of_a_node(tmp_path, key_step):
     sizes = ["--memory-bytes", str(256 << 20), "--disk-bytes", str(96 << 20)]
     with start_cluster(tmp_path, "--cache-nodes", "4", *sizes) as cluster, ExitStack() as stack:
         random, row_ids = np.random.default_rng(38), np.arange(ROW_COUNT)
         database = pennon.connect(cluster.url, cluster.api_key, write_timeout_s=120)
-        table = database.create_table("narrow", make_rows(row_ids[:0], 0), primary_key="id")
+        table = database.create_table(
+            "narrow", make_rows(row_ids[:0], 0, key_step), primary_key="id"
+        )
         values, created_at, pins = np.zeros(ROW_COUNT, int), np.zeros(ROW_COUNT, int), []
         for block in np.split(row_ids, ROW_COUNT // APPEND_ROW_COUNT):
-            created_at[block] = table.append(make_rows(block, 0)).version
+            created_at[block] = table.append(make_rows(block, 0, key_step)).version
         updated_at = created_at.copy()
         remote_table = RemoteTable(cluster.api, "narrow")
 
@@ -57,10 +59,12 @@ def test_range_merges_keep_pins_and_lineage_through_the_loss_of_a_node(tmp_path:
                 edited_ids = random.choice(np.flatnonzero(values != DELETED), EDIT_ROW_COUNT, False)
                 if step % 25 == 0:
                     pins.append((table.snapshot(), values.copy()))
-                    table.delete(keys=(edited_ids * KEY_MULTIPLIER).tolist())
+                    table.delete(keys=(edited_ids * key_step).tolist())
                     values[edited_ids] = DELETED
                 else:
-                    updated_at[edited_ids] = table.upsert(make_rows(edited_ids, step)).version
+                    updated_at[edited_ids] = table.upsert(
+                        make_rows(edited_ids, step, key_step)
+                    ).version
                     values[edited_ids] = step
                 if step == 60:
                     node = cluster.get_nodes("cache")[-1]
@@ -68,19 +72,19 @@ def test_range_merges_keep_pins_and_lineage_through_the_loss_of_a_node(tmp_path:
                     shutil.rmtree(node["data_dir"])
                     stack.enter_context(start_node(node))
                 if step % 10 == 0:
-                    check_snapshot(table.snapshot(), values, random)
+                    check_snapshot(table.snapshot(), values, random, key_step)
             wait_until(
                 lambda ids=base_ids: len(ids & list_large_fragment_ids()) < len(ids) / 2,
                 "most bases have merged with their overlays",
             )
 
         for snapshot, pinned_values in pins:
-            check_snapshot(snapshot, pinned_values, random)
+            check_snapshot(snapshot, pinned_values, random, key_step)
         rows = remote_table.open_lance().to_table(["value", *LINEAGE_COLUMNS]).sort_by("_rowid")
         for name, expected in zip(
             ["value", *LINEAGE_COLUMNS], [values, row_ids, created_at, updated_at], strict=True
         ):
             assert np.array_equal(rows[name], expected[values != DELETED]), name
-        assert cluster.sum_metric("pennon_forwarded_key_lookups_total") > 0
+        assert key_step == 1 or cluster.sum_metric("pennon_forwarded_key_lookups_total") > 0
         assert cluster.sum_metric("pennon_lineage_reads_total") > 0
     shutil.rmtree(tmp_path / "data")

@@ -29,6 +29,18 @@ pub struct DataFile {
     pub lance_metadata: Bytes,
 }
 
+/// The tag and the length of the protobuf field that may end [`DataFile::lance_metadata`], to record
+/// that the file's keys are a sequence.
+pub const KEY_SEQUENCE_HEADER: [u8; 3] = [0xD2, 0x3E, 16];
+
+/// `lance_metadata` without that field, on which no row depends.
+pub fn strip_key_sequence(lance_metadata: &Bytes) -> Bytes {
+    let field_bytes = KEY_SEQUENCE_HEADER.len() + usize::from(KEY_SEQUENCE_HEADER[2]);
+    let start = lance_metadata.len().checked_sub(field_bytes);
+    let start = start.filter(|start| lance_metadata[*start..].starts_with(&KEY_SEQUENCE_HEADER));
+    lance_metadata.slice(..start.unwrap_or(lance_metadata.len()))
+}
+
 impl DataFile {
     /// Distinguishes the files of a table in caches. The id of an external file holds its name
     /// epoch and a hash of its path that a client could make collide, so the path is included.

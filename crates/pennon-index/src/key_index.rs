@@ -3,7 +3,8 @@
 //! Each fragment of the locator is either resident or paged. The key of a row that some version
 //! locates in a resident fragment is in RAM. The keys of a paged fragment are in its key runs, and
 //! a row that a run names counts only if the locator puts it exactly there. Paging a fragment is
-//! thus always correct, and is the answer to everything that RAM cannot follow cheaply.
+//! thus always correct, and is the answer to everything that RAM cannot follow cheaply. A paged
+//! fragment whose keys are a sequence has no runs, and is never probed or made resident.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -13,7 +14,8 @@ use pennon_core::{
 use smallvec::SmallVec;
 
 use crate::{
-    KeyDigest, KeyHit, LocatedRows, RowLocator, key_ranges::KeyRanges, resident_keys::ResidentKeys,
+    KeyDigest, KeyHit, KeySequences, LocatedRows, RowLocator, key_ranges::KeyRanges,
+    resident_keys::ResidentKeys,
 };
 
 /// The fragments of a larger commit start as paged, so that applying it takes no time for each key.
@@ -27,8 +29,9 @@ const NO_END_VERSION: Version = Version(u64::MAX);
 pub struct PagedFragment {
     pub fragment: Arc<Fragment>,
     /// The revision of the index from which lookups probe the fragment. `None` for a compacted
-    /// fragment that no row has moved to yet.
+    /// fragment that no row has moved to yet, and for a sequence.
     pub(crate) revision: Option<u64>,
+    is_sequence: bool,
     /// No row is located in the fragment from this version on.
     pub(crate) end_version: Version,
 }
@@ -42,6 +45,7 @@ impl PagedFragment {
 
 pub(crate) struct KeyIndex {
     pub resident_keys: ResidentKeys,
+    sequences: KeySequences,
     /// Before this version, a row may have had another key than `resident_keys` holds for it.
     pub oldest_version: Version,
     /// From this version on, no row is located in a paged fragment.
@@ -72,6 +76,7 @@ impl KeyIndex {
     pub fn new(locator: &RowLocator) -> Self {
         let mut index = Self {
             resident_keys: ResidentKeys::default(),
+            sequences: KeySequences::default(),
             oldest_version: locator.get_version(),
             paged_end_version: Version(0),
             paging: Box::default(),
@@ -95,11 +100,41 @@ impl KeyIndex {
         let row_ids: SmallVec<[_; 16]> =
             keys.iter().map(|&key| resident_keys.get_row_id(key)).collect();
         let mut rows = locator.locate_rows(row_ids.iter().copied(), version);
+        if !self.sequences.is_empty() {
+            self.locate_sequential_keys(keys, version, locator, &mut rows);
+        }
         for (row, &key) in rows.iter_mut().zip(keys).filter(|(row, _)| row.is_none()) {
             *row = (resident_keys.iter_displaced_rows(key))
                 .find_map(|row_id| Some((row_id, locator.locate_row(row_id, version)?)));
         }
         rows
+    }
+
+    /// Sets those of `rows` that are `None` and in a sequence.
+    fn locate_sequential_keys(
+        &self,
+        keys: &[KeyDigest],
+        version: Version,
+        locator: &RowLocator,
+        rows: &mut LocatedRows,
+    ) {
+        let find_row_id = |(row, key): (&Option<_>, &KeyDigest)| {
+            row.is_none().then(|| self.sequences.iter_rows(*key).next())?.map(|it| it.0)
+        };
+        let row_ids: SmallVec<[_; 16]> = rows.iter().zip(keys).map(find_row_id).collect();
+        locator.prefetch_rows(row_ids.iter().copied().flatten());
+        for (row, &key) in rows.iter_mut().zip(keys).filter(|(row, _)| row.is_none()) {
+            *row = self.sequences.iter_rows(key).find_map(|(row_id, fragment)| {
+                let location = locator.locate_row(row_id, version)?;
+                Arc::ptr_eq(locator.get_fragment(location), fragment).then_some((row_id, location))
+            });
+        }
+    }
+
+    /// The rows of the head whose keys are not in a sequence.
+    pub fn count_listed_keys(&self, locator: &RowLocator) -> usize {
+        let counts = self.sequences.iter_fragment_ids().map(|id| locator.count_located_rows(id));
+        locator.get_live_row_count().saturating_sub(counts.map(u64::from).sum()) as usize
     }
 
     /// Whether a key that is not resident is absent at `version`.
@@ -115,8 +150,11 @@ impl KeyIndex {
             let has_paged_source = change.removed_fragment_ids.iter().any(|id| self.is_paged(*id));
             for FragmentState { fragment, .. } in &change.added_fragments {
                 let is_large = fragment.physical_row_count >= self.paging.min_paged_row_count;
-                if has_paged_source || is_large && self.paging.is_paging_compactions {
-                    self.page_fragment(fragment, false);
+                if has_paged_source
+                    || is_large && self.paging.is_paging_compactions
+                    || locator.find_first_sequential_key(fragment).is_some()
+                {
+                    self.page_fragment(fragment, false, locator);
                 }
             }
             return;
@@ -151,41 +189,46 @@ impl KeyIndex {
                 self.resident_keys.insert_key(KeyDigest::new(&key), row_id, locator);
             }
         } else {
-            new_fragments.for_each(|state| self.page_fragment(&state.fragment, true));
+            new_fragments.for_each(|state| self.page_fragment(&state.fragment, true, locator));
         }
     }
 
     /// Call it before rows move to a compacted fragment.
-    pub fn publish_fragment(&mut self, fragment_id: FragmentId) {
+    pub fn publish_fragment(&mut self, fragment_id: FragmentId, locator: &RowLocator) {
         if let Some(paged) = self.paging.fragments.get(&fragment_id) {
-            self.page_fragment(&paged.fragment.clone(), true);
+            self.page_fragment(&paged.fragment.clone(), true, locator);
         }
     }
 
     /// Pages every fragment of the head. The next sweep frees their keys.
     pub fn page_live_fragments(&mut self, locator: &RowLocator) {
-        locator.iter_live_fragments().for_each(|fragment| self.page_fragment(fragment, true));
+        locator
+            .iter_live_fragments()
+            .for_each(|fragment| self.page_fragment(fragment, true, locator));
         self.paging.swept_key_count = 0;
     }
 
     /// Pages one fragment of the head, which must be no source or output of a pending compaction.
-    pub fn page_live_fragment(&mut self, fragment: &Arc<Fragment>) {
-        self.page_fragment(fragment, true);
+    pub fn page_live_fragment(&mut self, fragment: &Arc<Fragment>, locator: &RowLocator) {
+        self.page_fragment(fragment, true, locator);
         self.paging.swept_key_count = 0;
     }
 
     /// Takes over the resident keys of `parent`, whose head has the same keys in the same rows.
     pub fn inherit_keys(&mut self, parent: &Self, locator: &RowLocator) {
         self.resident_keys = parent.resident_keys.clone();
-        self.paging.fragments.retain(|&fragment_id, _| parent.is_paged(fragment_id));
+        self.paging.fragments.retain(|&id, paged| paged.is_sequence || parent.is_paged(id));
         self.paging.is_paging_compactions = parent.paging.is_paging_compactions;
         self.paging.swept_key_count = parent.paging.swept_key_count;
         self.update_end_versions(locator);
     }
 
     pub fn remove_paged_fragment(&mut self, fragment_id: FragmentId) {
-        if self.paging.fragments.remove(&fragment_id).is_some() {
+        if let Some(paged) = self.paging.fragments.remove(&fragment_id) {
             self.paging.revision += 1;
+            if paged.is_sequence {
+                self.sequences.remove_fragment(fragment_id);
+            }
         }
     }
 
@@ -210,7 +253,7 @@ impl KeyIndex {
 
     /// Whether many resident keys may belong to rows that are paged or that no version has.
     pub fn needs_sweep(&self, locator: &RowLocator) -> bool {
-        let mut needed_count = locator.get_live_row_count() as usize + locator.count_changed_rows();
+        let mut needed_count = self.count_listed_keys(locator) + locator.count_changed_rows();
         if self.paging.is_paging_compactions {
             needed_count = needed_count.min(self.paging.swept_key_count);
         }
@@ -236,6 +279,7 @@ impl KeyIndex {
 
     pub fn get_size_bytes(&self) -> usize {
         self.get_resident_bytes()
+            + self.sequences.get_size_bytes()
             + size_of::<PagingState>()
             + self.paging.key_ranges.as_ref().map_or(0, KeyRanges::get_size_bytes)
             + self.paging.fragments.len() * 2 * size_of::<(FragmentId, PagedFragment)>()
@@ -245,14 +289,17 @@ impl KeyIndex {
         self.paging.fragments.contains_key(&fragment_id)
     }
 
-    fn page_fragment(&mut self, fragment: &Arc<Fragment>, has_rows: bool) {
+    fn page_fragment(&mut self, fragment: &Arc<Fragment>, has_rows: bool, locator: &RowLocator) {
         let paging = &mut *self.paging;
-        let paged = paging.fragments.entry(fragment.id).or_insert_with(|| PagedFragment {
-            fragment: fragment.clone(),
-            revision: None,
-            end_version: NO_END_VERSION,
+        let paged = paging.fragments.entry(fragment.id).or_insert_with(|| {
+            let first_key = locator.find_first_sequential_key(fragment);
+            if let Some(first_key) = first_key {
+                self.sequences.insert_fragment(fragment, first_key);
+            }
+            let (fragment, is_sequence) = (fragment.clone(), first_key.is_some());
+            PagedFragment { fragment, revision: None, is_sequence, end_version: NO_END_VERSION }
         });
-        if has_rows && paged.revision.is_none() {
+        if has_rows && paged.revision.is_none() && !paged.is_sequence {
             paging.revision += 1;
             paging.last_added_revision = paging.revision;
             paged.revision = Some(paging.revision);

@@ -6,7 +6,9 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use pennon_core::{DataFile, ExtentKey, Fragment, TARGET_EXTENT_BYTES, TableId};
+use pennon_core::{
+    DataFile, ExtentKey, Fragment, TARGET_EXTENT_BYTES, TableId, strip_key_sequence,
+};
 use serde::Serialize;
 use smallvec::SmallVec;
 
@@ -21,11 +23,15 @@ const EXTENT_KEY_STEP: u128 = 0x9E37_79B9_7F4A_7C15_F39C_C060_5CED_C835;
 /// An extent and the index of a record in it.
 pub type RecordAddress = (ExtentKey, u32);
 
-/// What the row pages of fragments depend on in a schema.
+/// What the pages of fragments depend on in a schema.
 pub trait PageKeys: Send + Sync {
     fn get_layout_hash(&self) -> u64;
     /// Whether the fragment's rows are built from the pages of groups of its columns.
     fn is_assembled(&self, fragment: &Fragment) -> bool;
+    /// The first key of a fragment that belongs in [`crate::KeySequences`], and has no key runs.
+    fn find_first_sequential_key(&self, _: &Fragment) -> Option<i64> {
+        None
+    }
 }
 
 /// A bare layout hash, under which no row is assembled.
@@ -81,7 +87,9 @@ impl PageLayout {
         row_count: u32,
     ) -> Self {
         let files: SmallVec<[_; 2]> = files
-            .map(|(file, lance_metadata)| (file.size_bytes, file.get_identity(), lance_metadata))
+            .map(|(file, lance_metadata)| {
+                (file.size_bytes, file.get_identity(), strip_key_sequence(lance_metadata))
+            })
             .collect();
         let size_bytes = files.iter().map(|file| file.0).sum();
         let extent_bits = get_rows_per_extent(size_bytes, row_count).ilog2();

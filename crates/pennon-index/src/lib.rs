@@ -2,7 +2,8 @@
 //! takes no lock.
 //!
 //! A [`RowIndex`] answers for a table's recent versions, and `snapshot` for any one version. Keys
-//! are in RAM (`resident_keys`) or in pages of the cache (`key_run`, `key_directory`).
+//! are in RAM (`resident_keys`), in pages of the cache (`key_run`, `key_directory`), or computed
+//! (`key_sequences`).
 
 mod key_digest;
 mod key_directory;
@@ -12,6 +13,7 @@ mod key_map;
 mod key_probe;
 mod key_ranges;
 mod key_run;
+mod key_sequences;
 mod layout;
 mod location_map;
 mod locator;
@@ -26,6 +28,7 @@ pub use key_index::{MAX_INLINE_KEY_COUNT, PagedFragment};
 pub use key_lookup::{KeyLookup, PagedRuns};
 pub use key_probe::{KeyHit, KeyPageReader, ProbePlan};
 pub use key_run::{KeyRun, MAX_RUN_ROW_COUNT, Records};
+pub use key_sequences::KeySequences;
 pub use layout::{FragmentPages, PageKeys, PageLayout, RecordAddress, compute_extent_key};
 pub use location_map::Location;
 pub use locator::{FRAGMENT_BYTES, LocatedRows, RowLocator};

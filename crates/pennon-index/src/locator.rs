@@ -153,6 +153,12 @@ impl RowLocator {
         prefetch_line(self.slots.as_ptr());
     }
 
+    /// Overlaps the CPU cache misses of the lookups of `row_ids`.
+    #[inline]
+    pub(crate) fn prefetch_rows(&self, row_ids: impl Iterator<Item = RowId> + Clone) {
+        self.head_locations.prefetch_locations(row_ids);
+    }
+
     /// Locates several rows, with their CPU cache misses overlapped. `None` stays `None`.
     #[inline]
     pub fn locate_rows(
@@ -160,7 +166,7 @@ impl RowLocator {
         row_ids: impl ExactSizeIterator<Item = Option<RowId>> + Clone,
         version: Version,
     ) -> LocatedRows {
-        self.head_locations.prefetch_locations(row_ids.clone().flatten());
+        self.prefetch_rows(row_ids.clone().flatten());
         let mut located_rows = LocatedRows::with_capacity(row_ids.len());
         for row_id in row_ids {
             let row = row_id.and_then(|row_id| Some((row_id, self.locate_row(row_id, version)?)));
@@ -256,9 +262,17 @@ impl RowLocator {
         slot.is_some_and(|slot| slot.reference_count > 0 && slot.successor.is_none())
     }
 
+    pub(crate) fn find_first_sequential_key(&self, fragment: &Fragment) -> Option<i64> {
+        self.page_keys.find_first_sequential_key(fragment)
+    }
+
+    /// The rows that the head locates in the fragment, and one more while rows move to it.
+    pub(crate) fn count_located_rows(&self, fragment_id: FragmentId) -> u32 {
+        self.slots_by_fragment.get(&fragment_id).map_or(0, |&it| self.get_slot(it).reference_count)
+    }
+
     pub(crate) fn is_live(&self, fragment_id: FragmentId) -> bool {
-        (self.slots_by_fragment.get(&fragment_id))
-            .is_some_and(|&slot| self.get_slot(slot).reference_count > 0)
+        self.count_located_rows(fragment_id) > 0
     }
 
     /// Whether `fragment` has the id of one that left the head, and that older versions still read.

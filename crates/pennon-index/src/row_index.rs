@@ -247,7 +247,7 @@ impl RowIndex {
 
     /// Switches the rows at `offsets` of the pending compaction's fragment to that fragment.
     pub fn move_rows(&mut self, fragment: &Fragment, offsets: Range<u32>) {
-        self.keys.iter_mut().for_each(|keys| keys.publish_fragment(fragment.id));
+        self.keys.iter_mut().for_each(|keys| keys.publish_fragment(fragment.id, &self.locator));
         self.locator.move_rows(fragment, offsets);
     }
 
@@ -308,6 +308,11 @@ impl RowIndex {
         self.keys.as_ref().is_none_or(|keys| keys.is_resident_at(self.get_version()))
     }
 
+    /// The rows of the head whose keys take memory or pages. It takes time for each sequence.
+    pub fn count_listed_keys(&self) -> usize {
+        self.keys.as_ref().map_or(0, |keys| keys.count_listed_keys(&self.locator))
+    }
+
     pub fn get_resident_key_bytes(&self) -> usize {
         self.keys.as_ref().map_or(0, KeyIndex::get_resident_bytes)
     }
@@ -365,7 +370,7 @@ impl RowIndex {
             && self.is_pageable(fragment.id)
             && let Some(keys) = &mut self.keys
         {
-            keys.page_live_fragment(fragment);
+            keys.page_live_fragment(fragment, &self.locator);
         }
     }
 

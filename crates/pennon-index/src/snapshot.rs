@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use pennon_core::{Fragment, FragmentState, KeyList, Result, RowId, TableState};
 
-use crate::{KeyDigest, KeyPageReader, ProbePlan, key_index::merge_hits, key_probe::ProbeKey};
+use crate::{
+    KeyDigest, KeyHit, KeyPageReader, KeySequences, ProbePlan, key_index::merge_hits,
+    key_probe::ProbeKey,
+};
 
 /// For each requested row that is present: its id, fragment and offset.
 pub type SnapshotRows<'a> = Vec<Option<(RowId, (&'a Arc<Fragment>, u32))>>;
@@ -43,21 +46,30 @@ pub fn locate_snapshot_row_ids<'a>(state: &'a TableState, row_ids: &[RowId]) -> 
     rows
 }
 
-/// `plan` must hold the runs of all fragments of `state`.
+/// Each fragment of `state` must be in `sequences`, or have its runs in `plan`.
 pub async fn locate_snapshot_keys<'a>(
     state: &'a TableState,
-    plan: &ProbePlan,
+    (sequences, plan): (&KeySequences, &ProbePlan),
     encoded_keys: &KeyList,
     reader: &impl KeyPageReader,
 ) -> Result<SnapshotRows<'a>> {
     let digests: Vec<_> = encoded_keys.iter().map(KeyDigest::new).collect();
-    let (keys, mut hits) = (ProbeKey::sort_keys(&digests), Vec::new());
-    plan.probe_keys(reader, &digests, &keys, |_| true, true, &mut hits).await?;
-    let mut rows = vec![None; digests.len()];
-    merge_hits(&mut rows, &hits, |hit| {
+    let (mut hits, mut rows) = (Vec::new(), vec![None; digests.len()]);
+    for (key_index, &key) in (0..).zip(&digests) {
+        hits.extend(sequences.iter_rows(key).filter_map(|(row_id, fragment)| {
+            let offset = fragment.row_ids.find_offset(row_id)?;
+            Some(KeyHit { key_index, fragment_id: fragment.id, offset })
+        }));
+    }
+    let locate_hit = |hit: &KeyHit| {
         let state = state.fragments.get(&hit.fragment_id)?;
         let row_id = state.fragment.row_ids.get_row_id(hit.offset)?;
         (!state.is_deleted(hit.offset)).then_some((row_id, (&state.fragment, hit.offset)))
-    });
+    };
+    merge_hits(&mut rows, &std::mem::take(&mut hits), locate_hit);
+    let mut keys = ProbeKey::sort_keys(&digests);
+    keys.retain(|key| rows[key.key_index as usize].is_none());
+    plan.probe_keys(reader, &digests, &keys, |_| true, true, &mut hits).await?;
+    merge_hits(&mut rows, &hits, locate_hit);
     Ok(rows)
 }

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use lance_file::format::pb::Field;
 use lance_table::format::pb;
-use pennon_core::{DataFile, Result, TableDefinition, TableState};
+use pennon_core::{DataFile, Result, TableDefinition, TableState, strip_key_sequence};
 use pennon_rows::SlotSource;
 use prost::Message;
 
@@ -110,7 +110,7 @@ fn describe_file(known_columns: &[FieldTree], file: &DataFile) -> Result<(Bytes,
             return Ok((lance_metadata, columns));
         }
     }
-    Ok((file.lance_metadata.clone(), select_columns(&file.lance_metadata)?))
+    Ok((strip_key_sequence(&file.lance_metadata), select_columns(&file.lance_metadata)?))
 }
 
 /// How `tree` is made from one of `stored_trees`, whose first has `first_index`. `positions` are the

@@ -18,6 +18,7 @@ mod index_summary;
 mod json_keys;
 mod jsonb;
 mod key_column;
+mod key_sequence;
 mod lancedb_schema;
 mod lineage;
 mod lz4_stream;
@@ -59,6 +60,7 @@ pub use index_summary::{
     build_index_drop_commit, build_index_request_commit, may_have_indexes, summarize_indexes,
 };
 pub use key_column::find_key_column;
+pub use key_sequence::{KeySequenceCheck, MIN_SEQUENCE_ROW_COUNT, find_first_sequential_key};
 pub use lance_namespace::{
     ErrorCode as NamespaceErrorCode, models as namespace_models, schema::arrow_schema_to_json,
 };

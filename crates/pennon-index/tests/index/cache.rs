@@ -9,7 +9,7 @@ use bytes::Bytes;
 use pennon_core::{ExtentKey, Fragment, KeySlice, Result, TableId};
 use pennon_index::*;
 
-use crate::model::{ModelTable, encode_keys};
+use crate::model::{ModelPageKeys, ModelTable, encode_keys};
 
 #[derive(Default)]
 pub struct ModelCache {
@@ -27,6 +27,9 @@ pub struct CacheReader<'a> {
 }
 
 pub fn list_runs(fragment: &Arc<Fragment>, slice: Option<KeySlice>) -> Vec<KeyRun> {
+    if ModelPageKeys.find_first_sequential_key(fragment).is_some() {
+        return Vec::new();
+    }
     KeyRun::list_for_fragment(TableId(1), &fragment.id.0.to_le_bytes(), fragment, slice)
 }
 

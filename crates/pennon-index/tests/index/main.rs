@@ -55,6 +55,26 @@ fn index_gives_the_rows_of_every_version_with_sliced_runs_and_mixed_residency() 
 }
 
 #[test]
+fn index_gives_the_rows_of_every_version_with_sequences_of_keys() {
+    let mut sequential_key_count = 0;
+    for seed in 0..24 {
+        println!("seed {seed}");
+        let mut simulation = Simulation::new(seed, seed % 4 != 0);
+        simulation.table.has_sequences = true;
+        simulation.cache.lock().unwrap().is_sliced = seed % 3 == 0;
+        for step in 0..300 {
+            if step % 20 == seed {
+                simulation.mix_residency();
+            }
+            simulation.run_step();
+            let row_count = simulation.index.get_locator().get_live_row_count() as usize;
+            sequential_key_count += row_count - simulation.index.count_listed_keys();
+        }
+    }
+    assert!(sequential_key_count > 24 * 300 * 100, "{sequential_key_count}");
+}
+
+#[test]
 fn lookup_in_slices_reads_one_directory_for_each_of_ascending_keys() {
     let mut simulation = Simulation::new(1, true);
     simulation.cache.lock().unwrap().is_sliced = true;

@@ -1,11 +1,13 @@
 //! A table under random commits, with the rows that each version must have.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use pennon_core::*;
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
 pub const KEY_COUNT: i64 = 1500;
+const SEQUENTIAL_KEYS: Range<i64> = 200..KEY_COUNT;
+const SEQUENCE_METADATA: &str = "sequence";
 
 /// The row id and the value of each key. A value names the version that wrote it.
 pub type Rows = BTreeMap<i64, (RowId, Version)>;
@@ -18,19 +20,55 @@ pub struct ModelTable {
     pub stored_rows: BTreeMap<FragmentId, Vec<(i64, Version)>>,
     /// The data files that each fragment of `write_rows` names.
     pub written_files: Vec<DataFile>,
+    /// Whether some writes have consecutive keys, and fragments that are sequences say so.
+    pub has_sequences: bool,
     /// A compaction that has read its sources, with its rows.
     started_compaction: Option<(CompactionIntent, ValuesByRowId)>,
 }
 
 type ValuesByRowId = BTreeMap<RowId, (i64, Version)>;
 
-/// Even keys are integers, and odd ones strings.
+/// Takes the first key of a sequence from the size of the fragment's file.
+pub struct ModelPageKeys;
+
+impl PageKeys for ModelPageKeys {
+    fn get_layout_hash(&self) -> u64 {
+        1
+    }
+
+    fn is_assembled(&self, _: &Fragment) -> bool {
+        false
+    }
+
+    fn find_first_sequential_key(&self, fragment: &Fragment) -> Option<i64> {
+        let file = fragment.files.iter().find(|file| file.lance_metadata == SEQUENCE_METADATA)?;
+        Some(file.size_bytes as i64)
+    }
+}
+
+/// The files of a fragment with `rows`, which are keys and their row ids.
+fn build_sequence_files(rows: impl Iterator<Item = (i64, RowId)>) -> Vec<DataFile> {
+    let rows = Vec::from_iter(rows);
+    let is_sequential = |&(key, RowId(id)): &(i64, RowId)| {
+        SEQUENTIAL_KEYS.contains(&key) && key - rows[0].0 == id as i64 - rows[0].1.0 as i64
+    };
+    let is_sequence = rows.is_sorted() && rows.iter().all(is_sequential);
+    let build_file = |&(key, _): &(i64, RowId)| DataFile {
+        id: FileId::default(),
+        location: FileLocation::Standalone,
+        size_bytes: key as u64,
+        lance_metadata: SEQUENCE_METADATA.into(),
+    };
+    Vec::from_iter(rows.first().filter(|_| is_sequence).map(build_file))
+}
+
+/// Even keys and [`SEQUENTIAL_KEYS`] are integers, and the others strings.
 pub fn encode_keys(keys: impl IntoIterator<Item = i64>) -> KeyList {
     let mut list = KeyList::default();
     for key in keys {
-        match key % 2 {
-            0 => list.push_integer(key),
-            _ => list.push_bytes(key.to_string().as_bytes()),
+        match key % 2 == 0 || SEQUENTIAL_KEYS.contains(&key) {
+            true => list.push_integer(key),
+            false => list.push_bytes(key.to_string().as_bytes()),
         }
     }
     list
@@ -57,6 +95,7 @@ impl ModelTable {
             rows_by_version: BTreeMap::from([(Version::FIRST, Rows::new())]),
             stored_rows: BTreeMap::new(),
             written_files: Vec::new(),
+            has_sequences: false,
             started_compaction: None,
         }
     }
@@ -83,7 +122,7 @@ impl ModelTable {
         let listed_keys = deleted_keys.iter().filter(|_| lists_deleted_keys);
         let fragment =
             NewFragment { files: self.written_files.clone(), row_count: keys.len() as u32 };
-        let delta = self.resolve_intent(Intent::Write(WriteIntent {
+        let mut delta = self.resolve_intent(Intent::Write(WriteIntent {
             base_version: version,
             resolved_version: version,
             schema_hash: 1,
@@ -98,12 +137,27 @@ impl ModelTable {
         }));
         rows.retain(|key, _| !deleted_keys.contains(key));
         let row_ids = delta.get_commit_result().row_ids;
+        for state in delta.change.added_fragments.iter_mut().filter(|_| self.has_sequences) {
+            let files = build_sequence_files(keys.iter().copied().zip(row_ids.iter()));
+            Arc::make_mut(&mut state.fragment).files = files;
+        }
         rows.extend(keys.iter().copied().zip(row_ids.iter().map(|row_id| (row_id, delta.version))));
         let values = keys.iter().map(|&key| (key, delta.version)).collect();
         self.apply_delta(delta, values, rows)
     }
 
     pub fn write_random_rows(&mut self) -> Arc<Delta> {
+        if self.has_sequences && (self.stored_rows.is_empty() || self.random.random_bool(0.2)) {
+            let key_count = [50, 1100][usize::from(self.random.random_bool(0.5))];
+            let first_key = self.random.random_range(SEQUENTIAL_KEYS.start..KEY_COUNT - key_count);
+            let (keys, rows) =
+                (Vec::from_iter(first_key..first_key + key_count), self.get_head_rows());
+            // Keys that are written again after their deletion get consecutive row ids.
+            return match keys.iter().any(|key| rows.contains_key(key)) && self.random.random() {
+                true => self.write_rows(&[], &Vec::from_iter(SEQUENTIAL_KEYS), true),
+                false => self.write_rows(&keys, &[], true),
+            };
+        }
         let is_bulk = self.random.random_bool(0.04);
         let key_count = if is_bulk { 1400 } else { self.random.random_range(1..12) };
         let mut keys = (0..KEY_COUNT).sample(&mut self.random, key_count);
@@ -162,7 +216,9 @@ impl ModelTable {
         let build_fragment = |row_ids: &[_]| Fragment {
             id: FragmentId(0),
             physical_row_count: row_ids.len() as u32,
-            files: Vec::new(),
+            files: build_sequence_files(
+                row_ids.iter().filter(|_| self.has_sequences).map(|id| (rows[id].0, *id)),
+            ),
             row_ids: row_ids.iter().copied().collect(),
             lineage: Lineage::default(),
             lance_metadata: Default::default(),

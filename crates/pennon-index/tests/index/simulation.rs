@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
 use crate::{
     cache::{CacheReader, ModelCache, list_runs},
-    model::{KEY_COUNT, ModelTable, encode_keys},
+    model::{KEY_COUNT, ModelPageKeys, ModelTable, encode_keys},
 };
 
 /// The state of the one task that loads or sweeps keys.
@@ -40,7 +40,7 @@ impl Simulation {
         let table = ModelTable::new(seed, has_stable_row_ids);
         Self {
             random: SmallRng::seed_from_u64(!seed),
-            index: RowIndex::new(table.history.get_head(), Arc::new(1_u64)),
+            index: RowIndex::new(table.history.get_head(), Arc::new(ModelPageKeys)),
             table,
             cache: Mutex::default(),
             maintenance: Maintenance::Idle,
@@ -100,8 +100,10 @@ impl Simulation {
     /// Loses everything but the cache, and replays some of the history.
     fn restart_node(&mut self) {
         let first_version = self.choose_recent_version();
-        self.index =
-            RowIndex::new(&self.table.history.get_state(first_version).unwrap(), Arc::new(1_u64));
+        self.index = RowIndex::new(
+            &self.table.history.get_state(first_version).unwrap(),
+            Arc::new(ModelPageKeys),
+        );
         self.maintenance = Maintenance::Idle;
         for delta in self.table.history.iter_deltas_after(first_version) {
             self.index.apply_delta(&delta);
@@ -111,7 +113,7 @@ impl Simulation {
 
     /// As after a change of other columns than the key.
     fn replace_index(&mut self) {
-        let mut index = RowIndex::new(self.table.history.get_head(), Arc::new(1_u64));
+        let mut index = RowIndex::new(self.table.history.get_head(), Arc::new(ModelPageKeys));
         index.inherit_keys(&self.index);
         (self.index, self.maintenance) = (index, Maintenance::Idle);
     }
@@ -355,8 +357,19 @@ impl Simulation {
         let slice = self.get_reader().get_plan_slice();
         let runs = state.fragments.values().flat_map(|it| list_runs(&it.fragment, slice)).collect();
         let plan = ProbePlan::new(runs, &self.cache.lock().unwrap().directories.clone());
+        let mut sequences = KeySequences::default();
+        for fragment in state.fragments.values().map(|state| &state.fragment) {
+            if let Some(first_key) = ModelPageKeys.find_first_sequential_key(fragment) {
+                sequences.insert_fragment(fragment, first_key);
+            }
+        }
         let encoded_keys = encode_keys(keys.iter().copied());
-        let rows = block_on(locate_snapshot_keys(&state, &plan, &encoded_keys, &self.get_reader()));
+        let rows = block_on(locate_snapshot_keys(
+            &state,
+            (&sequences, &plan),
+            &encoded_keys,
+            &self.get_reader(),
+        ));
         assert!(read_rows(rows.unwrap()) == self.list_expected_rows(keys, version), "{version}");
         // Few ids are searched for in the fragments, and the fragments' runs among many ids.
         let row_ids = self.list_row_ids();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::RwLock;
-use pennon_core::{DataFile, Fragment, Result, TableId, prefetch_line};
+use pennon_core::{DataFile, Fragment, Result, TableId, prefetch_line, strip_key_sequence};
 use pennon_index::PageKeys;
 use pennon_lance::{ColumnGroups, group_columns};
 use pennon_rows::RowAssembler;
@@ -50,11 +50,13 @@ impl AssemblyCache {
 impl Schemas {
     /// `None` if the pages of a fragment with `files` hold the rows of this schema.
     pub fn find_assembly(&self, files: &[DataFile]) -> Option<Arc<RowAssembly>> {
-        if matches!(files, [file] if file.lance_metadata == self.summary.file_metadata) {
+        if matches!(files, [file] if strip_key_sequence(&file.lance_metadata) == self.summary.file_metadata)
+        {
             return None;
         }
         let key = files.iter().fold(0_u128, |hash, file| {
-            hash.rotate_left(1) ^ xxh3_128_with_seed(&file.lance_metadata, hash as u64)
+            hash.rotate_left(1)
+                ^ xxh3_128_with_seed(&strip_key_sequence(&file.lance_metadata), hash as u64)
         });
         if let Some(assembly) = self.assemblies.0.read().get(&key) {
             return assembly.clone();
@@ -72,7 +74,14 @@ impl Schemas {
     }
 
     fn build_assembly(&self, files: &[DataFile]) -> Result<Option<Arc<RowAssembly>>> {
-        let Some(ColumnGroups { groups, sources }) = group_columns(&self.definition, files)? else {
+        // Files with different keys share the result.
+        let strip_file = |it: &DataFile| DataFile {
+            lance_metadata: strip_key_sequence(&it.lance_metadata),
+            ..it.clone()
+        };
+        let files = Vec::from_iter(files.iter().map(strip_file));
+        let Some(ColumnGroups { groups, sources }) = group_columns(&self.definition, &files)?
+        else {
             return Ok(None);
         };
         let groups = groups.into_iter().map(|group| {
@@ -92,6 +101,10 @@ impl PageKeys for SchemaSlot {
 
     fn is_assembled(&self, fragment: &Fragment) -> bool {
         self.get_schemas().find_assembly(&fragment.files).is_some()
+    }
+
+    fn find_first_sequential_key(&self, fragment: &Fragment) -> Option<i64> {
+        self.get_schemas().find_first_sequential_key(fragment)
     }
 }
 

@@ -12,7 +12,7 @@ use pennon_rows::encode_valid_keys;
 use pennon_store::Priority;
 
 use super::{
-    FragmentPages, LoadOptions, MIN_SLICED_ROW_COUNT, PageStore, RowFill, RowSource,
+    FragmentPages, LoadOptions, MIN_SLICED_ROW_COUNT, PageStore, RowFill, RowSource, Schemas,
     UNCOMMITTED_ROW, signal_miss,
 };
 use crate::runtime::{MemoryClass, Reservation};
@@ -48,8 +48,16 @@ pub(super) fn select_run_keys<'a>(
     keys[start..end].iter().copied()
 }
 
+impl Schemas {
+    /// See [`pennon_lance::find_first_sequential_key`]. A small fragment needs no parsed schema.
+    pub fn find_first_sequential_key(&self, fragment: &Fragment) -> Option<i64> {
+        (fragment.physical_row_count >= pennon_lance::MIN_SEQUENCE_ROW_COUNT)
+            .then(|| pennon_lance::find_first_sequential_key(&self.lance, fragment))?
+    }
+}
+
 impl RowSource {
-    /// The whole runs. Empty if the table has no primary key.
+    /// The whole runs. Empty if the table has no primary key, or the keys are a sequence.
     pub fn list_key_runs(&self, fragment: &Arc<Fragment>) -> Vec<KeyRun> {
         self.list_slice_runs(fragment, None)
     }
@@ -60,7 +68,9 @@ impl RowSource {
         fragment: &Arc<Fragment>,
         slice: Option<KeySlice>,
     ) -> Vec<KeyRun> {
-        if self.schemas.definition.primary_key.is_none() {
+        if self.schemas.definition.primary_key.is_none()
+            || self.schemas.find_first_sequential_key(fragment).is_some()
+        {
             return Vec::new();
         }
         // A fragment without the column has null keys, so none of its runs is ever cached.

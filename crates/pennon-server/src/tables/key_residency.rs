@@ -13,26 +13,20 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use pennon_core::{Delta, KeySlice, KeySlices, Result, TablePlacement, Version};
+use pennon_core::{Delta, KeySlice, KeySlices, Result, TablePlacement};
 use pennon_index::{DirectoryBuilder, KeyDigest, KeyLoad, KeyRun, PagedFragment, RowIndex};
 
-use super::{SharedRowIndex, Table, TableRegistry, key_directories::KeyDirectories};
+use super::{
+    SharedRowIndex, Table, TableRegistry,
+    key_budget::{KeyDemand, RESIDENT_KEY_BYTES},
+    key_directories::KeyDirectories,
+};
 use crate::pages::{LoadOptions, MIN_CACHED_RUN_ROW_COUNT, MIN_SLICED_ROW_COUNT, RowSource};
 
-/// The most that a resident key takes: a 128-bit digest and a row id, at the lowest load factor.
-const RESIDENT_KEY_BYTES: usize = 36;
-/// Resident keys take at most these shares of the node's memory, as divisors.
-const NODE_MEMORY_DIVISOR: usize = 4;
-const TABLE_MEMORY_DIVISOR: usize = 16;
-/// A table with several shards may take this many times as much. A node has the keys of few such
-/// tables, and the lookup is a hop of its own, whose disk reads would precede those of the rows.
-const SHARDED_TABLE_FACTOR: usize = 3;
-/// Bounds the time that one table's keys take to load, to about a second.
-const MAX_RESIDENT_ROW_COUNT: usize = 1 << 22;
 /// In a table whose keys are paged, this many of small fragments stay resident after a sweep.
 const MAX_RECENT_KEY_COUNT: usize = 1 << 16;
-/// A directory that is being built takes at most this share of the node's memory, as a divisor.
-const DIRECTORY_MEMORY_DIVISOR: usize = 24;
+/// The weight of one second in a table's mean rate of requests.
+const RATE_WEIGHT: f64 = 0.05;
 /// A table with no fetch and no commit for this long gives up its resident keys to one in use.
 const IDLE_TIME: Duration = Duration::from_secs(120);
 /// After a failure, no maintenance of that table is scheduled for this long.
@@ -40,81 +34,44 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 const LOAD_STEP_KEY_COUNT: usize = 256;
 const RUN_LOAD_CONCURRENCY: usize = 32;
 
-/// The node's limits on resident keys.
-pub(super) struct KeyBudget {
-    max_bytes: usize,
-    max_table_row_count: usize,
-    max_directory_row_count: u32,
-    /// As last measured, plus the tables that were admitted since.
-    used_bytes: AtomicUsize,
-    /// Whether a table in use was refused since the last measurement.
-    has_refused: AtomicBool,
-    directory_build_lock: tokio::sync::Mutex<()>,
-}
-
-impl KeyBudget {
-    pub fn new(memory_bytes: usize) -> Self {
-        let table_row_count = memory_bytes / TABLE_MEMORY_DIVISOR / RESIDENT_KEY_BYTES;
-        let directory_row_count =
-            memory_bytes / DIRECTORY_MEMORY_DIVISOR / DirectoryBuilder::BYTES_PER_ROW;
-        Self {
-            max_bytes: memory_bytes / NODE_MEMORY_DIVISOR,
-            max_table_row_count: table_row_count,
-            max_directory_row_count: directory_row_count.try_into().unwrap_or(u32::MAX),
-            used_bytes: AtomicUsize::new(0),
-            has_refused: AtomicBool::new(false),
-            directory_build_lock: Default::default(),
-        }
-    }
-
-    /// The keys of a table with more rows are paged, however much room the node has.
-    fn get_max_row_count(&self, shard_map: Option<&TablePlacement>) -> usize {
-        let row_count = match shard_map {
-            None => self.max_table_row_count,
-            Some(placement) if placement.has_key_shards() => 0,
-            Some(_) => SHARDED_TABLE_FACTOR * self.max_table_row_count,
-        };
-        row_count.min(MAX_RESIDENT_ROW_COUNT)
-    }
-
-    /// Whether all keys of `index` may be resident. A table that is paged must fit with a margin,
-    /// so that one near a limit does not alternate.
-    fn admit_table(&self, index: &RowIndex, max_row_count: usize) -> bool {
-        let apply_margin =
-            |limit: usize| if index.is_paging_keys() { limit / 4 * 3 } else { limit };
-        let row_count = index.get_locator().get_live_row_count() as usize;
-        if row_count > apply_margin(max_row_count) {
-            return false;
-        }
-        let added_bytes =
-            (row_count * RESIDENT_KEY_BYTES).saturating_sub(index.get_resident_key_bytes());
-        let add_bytes = |used_bytes: usize| {
-            Some(used_bytes + added_bytes).filter(|bytes| *bytes <= apply_margin(self.max_bytes))
-        };
-        let is_admitted = (index.has_all_keys_resident() && !index.is_paging_keys())
-            || self.used_bytes.fetch_update(Relaxed, Relaxed, add_bytes).is_ok();
-        self.has_refused.fetch_or(!is_admitted, Relaxed);
-        is_admitted
-    }
-}
-
 /// What outlives the table's row indexes.
 pub(super) struct TableKeys {
     pub directories: KeyDirectories,
     /// Until the table's keys are used, nothing is read for them.
     pub is_used: AtomicBool,
-    /// Whether a lookup has probed runs since the last maintenance.
+    /// Whether a lookup has probed runs since the last check.
     pub was_probed: AtomicBool,
-    /// Asks the next maintenance to page the keys.
+    /// Asks the next maintenance to page the keys. It is set until they are freed.
     is_evicted: AtomicBool,
+    /// The size that the budget has granted to the keys, until they are loaded.
+    reserved_bytes: AtomicUsize,
     is_scheduled: AtomicBool,
     maintenance_lock: tokio::sync::Mutex<()>,
     /// The paging revision that the directories cover.
     maintained_revision: AtomicU64,
     /// The slices that the key pages are of, or `None` for whole runs.
     maintained_slices: Mutex<Option<KeySlices>>,
-    /// The table's fetch count and version, and since when they are unchanged.
-    last_activity: Mutex<((u64, Version), Instant)>,
+    activity: Mutex<Activity>,
+}
+
+struct Activity {
+    /// The table's fetches and versions, unless they have not been counted yet.
+    request_count: Option<u64>,
+    changed_at: Instant,
+    requests_per_s: f64,
+}
+
+impl Activity {
+    /// Call it about once a second. Returns the mean rate, or 0 if the table is idle.
+    fn update_rate(&mut self, request_count: u64) -> f64 {
+        let new_count = request_count.abs_diff(self.request_count.unwrap_or(request_count));
+        if self.request_count.replace(request_count) != Some(request_count) {
+            self.changed_at = Instant::now();
+        }
+        self.requests_per_s += RATE_WEIGHT * (new_count as f64 - self.requests_per_s);
+        let is_idle = self.changed_at.elapsed() >= IDLE_TIME;
+        if is_idle { 0.0 } else { self.requests_per_s.max(f64::EPSILON) }
+    }
 }
 
 impl Default for TableKeys {
@@ -124,11 +81,16 @@ impl Default for TableKeys {
             is_used: false.into(),
             was_probed: false.into(),
             is_evicted: false.into(),
+            reserved_bytes: 0.into(),
             is_scheduled: false.into(),
             maintenance_lock: Default::default(),
             maintained_revision: 0.into(),
             maintained_slices: Mutex::default(),
-            last_activity: Mutex::new((Default::default(), Instant::now())),
+            activity: Mutex::new(Activity {
+                request_count: None,
+                changed_at: Instant::now(),
+                requests_per_s: 0.0,
+            }),
         }
     }
 }
@@ -185,69 +147,77 @@ impl TableRegistry {
         });
     }
 
-    /// Call it about once a second for each table. Returns the size of its resident keys.
-    pub(super) async fn check_keys(self: &Arc<Self>, table: &Arc<Table>) -> usize {
-        let (keys, Some(index)) = (&table.keys, table.head_index.load_full()) else { return 0 };
+    /// Call it about once a second for each table.
+    pub(super) async fn check_keys(self: &Arc<Self>, table: &Arc<Table>) -> KeyDemand {
+        let keys = &table.keys;
+        let Some(index) = table.head_index.load_full() else { return KeyDemand::default() };
         let shard_map = self.cluster.find_shard_map(table.get_id());
         shard_map.iter().for_each(|placement| self.follow_key_placement(table, placement));
-        let max_row_count = self.key_budget.get_max_row_count(shard_map.as_deref());
+        let max_key_count = self.key_budget.get_max_key_count(shard_map.as_deref());
         self.measure_page_ratios(table, &index).await;
-        let activity = (table.fetch_count.load(Relaxed), table.get_version());
-        if keys.last_activity.lock().0 != activity {
-            *keys.last_activity.lock() = (activity, Instant::now());
-        }
-        if keys.last_activity.lock().1.elapsed() < IDLE_TIME {
+        let request_count = table.fetch_count.load(Relaxed) + table.get_version().0;
+        let requests_per_s = keys.activity.lock().update_rate(request_count);
+        if requests_per_s > 0.0 {
             keys.directories.protect_pages(&self.pages.cache);
         }
+        let was_probed = keys.was_probed.swap(false, Relaxed);
         let inspect = |index: &RowIndex| {
-            let is_small = index.get_locator().get_live_row_count() as usize <= max_row_count;
-            let has_work = match index.is_paging_keys() {
+            let (key_count, is_paging) = (index.count_listed_keys(), index.is_paging_keys());
+            let is_small = key_count <= max_key_count;
+            let has_work = match is_paging {
                 true => {
                     keys.maintained_revision.load(Relaxed) != index.get_paging_revision()
                         || keys.directories.is_rebuild_due()
-                        || (is_small && keys.was_probed.load(Relaxed))
+                        || index.get_resident_key_count() > MAX_RECENT_KEY_COUNT
                 }
                 false => !(is_small && index.has_all_keys_resident()),
             };
             let is_due = index.needs_key_sweep()
-                || (has_work && (table.has_used_keys() || !(is_small || index.is_paging_keys())));
-            (is_due, index.get_resident_key_bytes())
+                || (has_work && (table.has_used_keys() || !(is_small || is_paging)));
+            // A table near the limit must not alternate.
+            let is_candidate = is_paging && was_probed && key_count < max_key_count / 4 * 3;
+            let requested_bytes = usize::from(is_candidate) * (1 + key_count) * RESIDENT_KEY_BYTES;
+            (is_due, requested_bytes, index.get_resident_key_bytes())
         };
-        let (is_due, resident_bytes) = index.read(inspect).await;
+        let (is_due, requested_bytes, held_bytes) = index.read(inspect).await;
+        // It may have arrived during a maintenance that failed.
+        let has_request = keys.is_evicted.load(Relaxed) || keys.reserved_bytes.load(Relaxed) > 0;
         let has_key = index
             .schemas
             .as_ref()
             .is_ok_and(|it| it.get_schemas().definition.primary_key.is_some());
-        if is_due && has_key {
+        if (is_due || has_request && keys.maintenance_lock.try_lock().is_ok()) && has_key {
             self.schedule_key_maintenance(table);
         }
         keys.directories.restore_cached_list(&self.pages.cache, table.get_id());
-        resident_bytes
+        KeyDemand { held_bytes, is_loading: false, requested_bytes, requests_per_s }
     }
 
-    /// Takes each table with the size of its resident keys. Pages the keys of the least recently
-    /// active ones while the node is over its limit, and of idle ones if another table waits.
-    pub(super) fn enforce_key_budget(self: &Arc<Self>, mut tables: Vec<(&Arc<Table>, usize)>) {
-        let budget = &self.key_budget;
-        let mut used_bytes: usize = tables.iter().map(|table| table.1).sum();
-        budget.used_bytes.store(used_bytes, Relaxed);
-        metrics::gauge!("pennon_resident_key_bytes").set(used_bytes as f64);
-        let has_refused = budget.has_refused.swap(false, Relaxed);
-        if used_bytes <= budget.max_bytes && !has_refused {
-            return;
+    /// Takes the result of [`Self::check_keys`] for each of `tables`.
+    pub(super) fn enforce_key_budget(self: &Arc<Self>, tables: Vec<(&Arc<Table>, KeyDemand)>) {
+        let resident_bytes: usize = tables.iter().map(|table| table.1.held_bytes).sum();
+        metrics::gauge!("pennon_resident_key_bytes").set(resident_bytes as f64);
+        let count_pending_work = |&(table, demand): &(&Arc<Table>, KeyDemand)| match table
+            .keys
+            .reserved_bytes
+            .load(Relaxed)
+        {
+            _ if table.keys.is_evicted.load(Relaxed) => KeyDemand::default(),
+            0 => demand,
+            size_bytes => {
+                let held_bytes = demand.held_bytes.max(size_bytes);
+                KeyDemand { held_bytes, is_loading: true, requested_bytes: 0, ..demand }
+            }
+        };
+        let demands: Vec<_> = tables.iter().map(count_pending_work).collect();
+        let allocation = self.key_budget.allocate_memory(&demands);
+        for index in allocation.evicted_indexes {
+            tables[index].0.keys.is_evicted.store(true, Relaxed);
+            self.schedule_key_maintenance(tables[index].0);
         }
-        tables.sort_by_cached_key(|(table, _)| table.keys.last_activity.lock().1);
-        for (table, size_bytes) in tables {
-            let is_idle = table.keys.last_activity.lock().1.elapsed() >= IDLE_TIME;
-            if used_bytes <= if is_idle { budget.max_bytes / 2 } else { budget.max_bytes } {
-                return;
-            }
-            // A small table frees too little to be worth the pages of its runs.
-            if size_bytes > MIN_CACHED_RUN_ROW_COUNT as usize * RESIDENT_KEY_BYTES {
-                used_bytes -= size_bytes;
-                table.keys.is_evicted.store(true, Relaxed);
-                self.schedule_key_maintenance(table);
-            }
+        for index in allocation.admitted_indexes {
+            tables[index].0.keys.reserved_bytes.store(demands[index].requested_bytes, Relaxed);
+            self.schedule_key_maintenance(tables[index].0);
         }
     }
 
@@ -259,11 +229,17 @@ impl TableRegistry {
             return;
         }
         let slices = self.cluster.find_key_slices(delta.table_id);
-        let mut keys = KeyDigest::iter_written(&delta.change.written_keys);
+        let (mut keys, mut skipped_count) =
+            (KeyDigest::iter_written(&delta.change.written_keys), 0);
         for state in index.read(|index| index.list_keyed_fragments(delta)).await {
             let slices =
                 slices.filter(|_| state.fragment.physical_row_count >= MIN_SLICED_ROW_COUNT);
-            for run in source.list_slice_runs(&state.fragment, slices.map(|_| KeySlice::FIRST)) {
+            let runs = source.list_slice_runs(&state.fragment, slices.map(|_| KeySlice::FIRST));
+            if runs.is_empty() {
+                skipped_count += state.get_live_row_count() as usize;
+            }
+            for run in runs {
+                keys.by_ref().take(std::mem::take(&mut skipped_count)).for_each(drop);
                 let offsets = run.offsets.clone().filter(|&offset| !state.is_deleted(offset));
                 let mut entries = offsets.zip(&mut keys);
                 let digests = entries.by_ref().map(|(offset, key)| (key, offset));
@@ -284,26 +260,40 @@ impl TableRegistry {
         keys.is_scheduled.store(false, Relaxed);
         let Some(index) = table.head_index.load_full() else { return Ok(()) };
         let source = index.get_row_source(table.get_id())?;
-        let (is_evicted, was_probed) =
-            (keys.is_evicted.swap(false, Relaxed), keys.was_probed.swap(false, Relaxed));
+        let (is_evicted, is_admitted) =
+            (keys.is_evicted.load(Relaxed), keys.reserved_bytes.load(Relaxed) > 0);
+        let _eviction_guard =
+            is_evicted.then(|| scopeguard::guard((), |()| keys.is_evicted.store(false, Relaxed)));
         let (budget, slices) = (&self.key_budget, self.cluster.find_key_slices(table.get_id()));
-        let max_row_count =
-            budget.get_max_row_count(self.cluster.find_shard_map(table.get_id()).as_deref());
-        let has_room = !is_evicted && budget.used_bytes.load(Relaxed) <= budget.max_bytes / 4 * 3;
+        let max_key_count =
+            budget.get_max_key_count(self.cluster.find_shard_map(table.get_id()).as_deref());
+        // The merges of small commits then build no run, and change no plan of a lookup.
+        let keeps_small_fragments = !is_evicted && budget.has_room() && table.has_used_keys();
         let choose_paging = |index: &mut RowIndex| {
-            let stays_paged = index.is_paging_keys() && !was_probed || slices.is_some();
-            if !(is_evicted || stays_paged) && budget.admit_table(index, max_row_count) {
+            let key_count = index.count_listed_keys();
+            let try_reserve = || {
+                let size_bytes = key_count * RESIDENT_KEY_BYTES;
+                let added_bytes = size_bytes.saturating_sub(index.get_resident_key_bytes());
+                budget.try_reserve(added_bytes) && {
+                    keys.reserved_bytes.store(size_bytes.max(1), Relaxed);
+                    true
+                }
+            };
+            let is_resident = !(is_evicted || slices.is_some() || key_count > max_key_count)
+                && (is_admitted
+                    || !index.is_paging_keys() && (index.has_all_keys_resident() || try_reserve()));
+            let is_reserved = is_admitted || is_resident && !index.has_all_keys_resident();
+            if is_resident {
                 index.stop_paging_keys();
             } else if !index.is_paging_keys() {
                 index.start_paging_keys();
             }
-            // The merges of small commits then build no run, and change no plan of a lookup.
-            let is_large = index.get_locator().get_live_row_count() as usize > max_row_count;
-            let keeps_small_fragments = is_large && has_room && table.has_used_keys();
             index.set_min_paged_row_count(u32::from(keeps_small_fragments) * MIN_SLICED_ROW_COUNT);
-            (index.is_paging_keys(), index.needs_key_sweep(), keeps_small_fragments)
+            (index.is_paging_keys(), index.needs_key_sweep(), is_reserved)
         };
-        let (is_paging, needs_sweep, keeps_small_fragments) = index.write(choose_paging).await;
+        let (is_paging, needs_sweep, is_reserved) = index.write(choose_paging).await;
+        let _reservation_guard =
+            is_reserved.then(|| scopeguard::guard((), |()| keys.reserved_bytes.store(0, Relaxed)));
         if is_paging && keeps_small_fragments {
             self.load_small_fragments(&index, &source).await?;
         }

@@ -25,7 +25,7 @@ use crate::pages::{RowReference, RowSource, signal_miss};
 const MAX_PROBE_COUNT: usize = 64;
 /// The first lookup in a table of at most this many rows waits for its keys to be loaded, which
 /// takes no longer than building their runs.
-const MAX_AWAITED_ROW_COUNT: u64 = 65_536;
+const MAX_AWAITED_ROW_COUNT: usize = 65_536;
 /// The digests of more keys are computed before the index is locked.
 const MAX_INLINE_KEY_COUNT: usize = 1024;
 const RESIDENT_LOOKUP_ROW_COUNT: usize = 8192;
@@ -203,7 +203,8 @@ impl TableRegistry {
                     table.keys.directories.get_list(&self.pages.cache, table_id).await;
                 let plan = snapshot.get_plan(&source, directories, self.select_plan_slice(table));
                 let reader = self.open_key_pages(table, &source, keys.len());
-                locate_snapshot_keys(state, &plan, keys, &reader).await?
+                locate_snapshot_keys(state, (snapshot.get_sequences(&source), &plan), keys, &reader)
+                    .await?
             }
         };
         let references = (located_rows.iter().flatten())
@@ -268,8 +269,8 @@ impl TableRegistry {
                 if gap != IndexGap::KeysNotResident {
                     return Ok(convert_gap((gap, version)));
                 }
-                let is_loadable = index.get_locator().get_live_row_count() <= MAX_AWAITED_ROW_COUNT
-                    && !(index.is_paging_keys() || index.has_all_keys_resident());
+                let is_loadable = !(index.is_paging_keys() || index.has_all_keys_resident())
+                    && index.count_listed_keys() <= MAX_AWAITED_ROW_COUNT;
                 let runs = cached_runs
                     .filter(|runs| runs.get_revision() == index.get_paging_revision())
                     .ok_or_else(|| index.list_paged_fragments());

@@ -47,7 +47,7 @@ impl TableRegistry {
         for round in 0u64.. {
             let now_ms = self.cluster.catalog.get_time_ms();
             let tables = self.list_open_tables();
-            let (mut usage, mut resident_keys) = (MemoryUsage::default(), Vec::new());
+            let (mut usage, mut key_demands) = (MemoryUsage::default(), Vec::new());
             let pin_age = tables.iter().map(|table| table.take_pin_age(now_ms)).max();
             let statistics = self.pages.cache.get_statistics();
             let is_cache_full = measure_utilization(&statistics) >= FULL_UTILIZATION;
@@ -59,7 +59,7 @@ impl TableRegistry {
                     let fragments = table.truncate_history(now_ms, limits).await;
                     self.remove_released_pages(table, fragments);
                     table.is_recently_fetched();
-                    resident_keys.push((table, self.check_keys(table).await));
+                    key_demands.push((table, self.check_keys(table).await));
                     usage += table.measure_memory().await;
                     if round.wrapping_add(table.get_id().0).is_multiple_of(MEASUREMENT_ROUND_COUNT)
                     {
@@ -76,7 +76,7 @@ impl TableRegistry {
                     .ok();
                 tokio::task::coop::consume_budget().await;
             }
-            self.enforce_key_budget(resident_keys);
+            self.enforce_key_budget(key_demands);
             budget.update_limits(usage.history_bytes);
             let (packed_count, packed_bytes) = self.closed_tables.measure_histories();
             usage.total_bytes += packed_bytes;

@@ -5,6 +5,7 @@ mod closed_tables;
 mod compacted_pages;
 mod history_budget;
 mod index_updates;
+mod key_budget;
 mod key_directories;
 mod key_residency;
 mod key_shards;

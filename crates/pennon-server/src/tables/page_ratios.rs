@@ -72,8 +72,9 @@ impl TableRegistry {
             Some(field) if field.data_type().is_integer() => INTEGER_KEY_BYTES,
             Some(_) => HASHED_KEY_BYTES,
         };
+        let key_count = index.read(RowIndex::count_listed_keys).await;
         table.page_ratios.lock().ratios.keys =
-            key_bytes * row_count as f32 / file_bytes.max(1) as f32;
+            key_bytes * key_count as f32 / file_bytes.max(1) as f32;
         let measured_bytes = table.page_ratios.lock().file_bytes;
         if file_bytes.abs_diff(measured_bytes) > measured_bytes / CHANGE_DIVISOR {
             let Some(ratio) = self.sample_row_ratio(table, &head, file_bytes).await else { return };

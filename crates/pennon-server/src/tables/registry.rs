@@ -14,7 +14,7 @@ use super::{
     address_hints::AddressHints,
     closed_tables::{ClosedTables, UnpackedTable},
     history_budget::TableMemory,
-    key_residency::KeyBudget,
+    key_budget::KeyBudget,
 };
 use crate::{
     cluster::{ClusterView, build_not_found_error},

@@ -3,13 +3,13 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use pennon_core::{KeySlice, Result, TableState, Version};
-use pennon_index::{FRAGMENT_BYTES, ProbePlan};
+use pennon_index::{FRAGMENT_BYTES, KeySequences, ProbePlan};
 use tokio::sync::OnceCell;
 
 use super::key_directories::DirectoryList;
@@ -26,6 +26,7 @@ pub(crate) struct Snapshot {
     size_bytes: usize,
     /// The plan of all runs of `state`, for one list of directories.
     plan: Mutex<Option<(DirectoryList, Arc<ProbePlan>)>>,
+    sequences: OnceLock<KeySequences>,
 }
 
 impl Snapshot {
@@ -46,7 +47,19 @@ impl Snapshot {
             (*id, old)
         });
         state.fragments = fragments.collect();
-        Arc::new(Self { state, size_bytes, plan: Mutex::default() })
+        Arc::new(Self { state, size_bytes, plan: Mutex::default(), sequences: OnceLock::new() })
+    }
+
+    pub(super) fn get_sequences(&self, source: &RowSource) -> &KeySequences {
+        self.sequences.get_or_init(|| {
+            let mut sequences = KeySequences::default();
+            for fragment in self.state.fragments.values().map(|state| &state.fragment) {
+                if let Some(first_key) = source.schemas.find_first_sequential_key(fragment) {
+                    sequences.insert_fragment(fragment, first_key);
+                }
+            }
+            sequences
+        })
     }
 
     pub(super) fn get_plan(

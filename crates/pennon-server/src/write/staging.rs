@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pennon_core::{
     DataFile, FileLocation, KeyList, NewFragment, Result, TableInfo, ensure, error, layout,
 };
-use pennon_lance::TableSchema;
+use pennon_lance::{KeySequenceCheck, TableSchema};
 use pennon_rows::{EncodedRows, conform_batch, encode_keys, measure_rows};
 use pennon_store::{Priority, SharedUploader};
 use pennon_transport::{decode_message, encode_message};
@@ -375,6 +375,9 @@ async fn encode_batch(
     batch: RecordBatch,
 ) -> Result<EncodedFile> {
     let rows = schemas.codec.encode_batch(&batch)?;
+    let mut sequence = KeySequenceCheck::new(0.., batch.num_rows() as u32);
+    sequence.add_rows(&schemas.lance, &batch);
     let (data, lance_metadata) = pennon_lance::encode_file(file_schema, &[batch]).await?;
+    let lance_metadata = sequence.mark_file(&schemas.lance, lance_metadata, 1);
     Ok(EncodedFile { data, lance_metadata, rows })
 }

@@ -11,7 +11,7 @@ use pennon_store::Priority;
 
 use super::store_rows::StoreRows;
 use crate::{
-    pages::{LoadOptions, LoadUnit, RowReference, RowSource},
+    pages::{LoadOptions, LoadUnit, RowReference, RowSource, Schemas},
     runtime::{MemoryClass, Reservation},
     tables::{Table, TableRegistry},
 };
@@ -90,6 +90,10 @@ impl<'a> ChunkReader<'a> {
         let size_bytes = reader.compute_required_bytes(estimated_bytes.min(CHUNK_BYTES));
         reader.memory.resize(size_bytes).await?;
         Ok(reader)
+    }
+
+    pub fn get_schemas(&self) -> Arc<Schemas> {
+        self.source.schemas.clone()
     }
 
     /// Removes at least one row from the start of `rows`, unless it is empty, and returns them.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use pennon_core::{DataFile, FileLocation, Fragment, FragmentState, TablePlacement, TableState};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::row_ranges::{RangeClass, RowRanges};
+use super::row_ranges::{MIN_CUT_ROW_COUNT, RangeClass, RowRanges};
 use crate::tables::estimate_merge_work_bytes;
 
 /// A merge that nothing forces makes its largest source at least this many times larger, so a row
@@ -195,7 +195,7 @@ pub fn create_planner<'a, G: Ord + Clone>(
         let size_bytes = fragment.get_size_bytes();
         let is_sparse = 1.0 - live_share >= max_deleted_share
             || needs_sorting && is_unsorted(state)
-            || ranges.needs_cut(fragment, live_row_count);
+            || live_row_count >= MIN_CUT_ROW_COUNT && ranges.can_cut(fragment);
         let class = ranges.classify_fragment(fragment);
         groups.entry((class, (row_id_indexes, get_group(fragment)))).or_default().push(Candidate {
             state,
@@ -207,7 +207,15 @@ pub fn create_planner<'a, G: Ord + Clone>(
         });
     }
     let range_merges = take_range_merges(&mut groups);
-    for candidates in groups.values_mut() {
+    for (&(class, _), candidates) in &mut groups {
+        let can_cut =
+            |it: &Candidate| class != RangeClass::Unordered && ranges.can_cut(&it.state.fragment);
+        let cuttable_states = candidates.iter().filter(|it| can_cut(it)).map(|it| it.state);
+        if ranges
+            .is_cut_due(class, cuttable_states.map(|it| u64::from(it.get_live_row_count())).sum())
+        {
+            candidates.iter_mut().for_each(|it| it.is_forced |= can_cut(it));
+        }
         // Small commits merge in their order, so that consecutive row ids stay together.
         candidates.sort_by_key(|candidate| {
             let size_bytes = if candidate.is_shared { 0 } else { candidate.size_bytes };

@@ -12,7 +12,7 @@ use pennon_core::{
     Version, VersionSequence, layout,
 };
 use pennon_lance::{
-    DictionaryBudget, FileEncoder, TableSchema, encode_file, has_long_lineage,
+    DictionaryBudget, FileEncoder, KeySequenceCheck, TableSchema, encode_file, has_long_lineage,
     lacks_update_versions, read_update_versions, release_update_versions,
 };
 use pennon_rows::measure_json_tree;
@@ -300,9 +300,12 @@ async fn write_file(
         lance_metadata: Bytes::new(),
     };
     let (mut keys, fragment_row_count) = (KeyEntries::new(), fragment.physical_row_count);
+    let schemas = reader.get_schemas();
+    let mut sequence = KeySequenceCheck::new(iter_row_ids(rows), fragment_row_count);
     let mut read_chunk = async |rows: &mut &[SourceRow]| {
         let first_offset = fragment_row_count - rows.len() as u32;
         let batch = reader.read_chunk(rows).await?;
+        batch.iter().for_each(|batch| sequence.add_rows(&schemas.lance, batch));
         if let Some((source, batch)) = key_source.zip(batch.as_ref()) {
             keys.extend(source.digest_row_keys(batch, first_offset)?);
         }
@@ -335,12 +338,18 @@ async fn write_file(
     };
     drop(batch);
     release_update_versions(&mut fragment);
+    let run_count = fragment.row_ids.iter_ranges().len();
+    let lance_metadata = sequence.mark_file(&schemas.lance, lance_metadata, run_count);
     for data in remaining_data {
         copy = copy.and_then(|copy| copy.append(&data));
         upload.write(data).await?;
     }
     let file = DataFile { id, location: FileLocation::Standalone, size_bytes: 0, lance_metadata };
     Ok(WrittenFile { fragment, file, upload, keys, copy: copy.map(|copy| (copy, info)) })
+}
+
+fn iter_row_ids(rows: &[SourceRow]) -> impl Iterator<Item = u64> + Send {
+    rows.iter().map(|row| row.row_id.0)
 }
 
 async fn finish_file(

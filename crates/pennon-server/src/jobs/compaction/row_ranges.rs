@@ -22,7 +22,9 @@ const MIN_MEAN_PART_ROW_COUNT: usize = 1 << 14;
 /// The ranges form a tree by the prefixes of their first row ids, with this many bits for each level.
 const LEVEL_BITS: u32 = 2;
 /// This many rows are enough for a part in each child of their range.
-const MIN_CUT_ROW_COUNT: u32 = (MIN_MEAN_PART_ROW_COUNT as u32) << LEVEL_BITS;
+pub const MIN_CUT_ROW_COUNT: u32 = (MIN_MEAN_PART_ROW_COUNT as u32) << LEVEL_BITS;
+/// The rows that wait at one level of the tree are at most this share of the bases, as a divisor.
+const SUBTREE_DIVISOR: u64 = 16;
 
 /// Only fragments of one class merge with each other, and a base with its overlays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,15 +89,23 @@ impl<'a> RowRanges<'a> {
         base.filter(|_| first == last && find_base_span(fragment).is_none())
     }
 
-    /// Whether `fragment` is too large to wait for a merge, and a rewrite would sort or cut it.
-    pub fn needs_cut(&self, fragment: &Fragment, live_row_count: u32) -> bool {
+    /// Whether a rewrite of `fragment`, with enough other such rows, would sort or cut it.
+    pub fn can_cut(&self, fragment: &Fragment) -> bool {
         let is_in_one_range =
             || self.find_outer_ranges(fragment).is_some_and(|it| it[0].0 == it[1].0);
         !self.ranges.is_empty()
-            && live_row_count >= MIN_CUT_ROW_COUNT
             && is_scattered(fragment)
             && is_narrow(fragment)
             && !is_in_one_range()
+    }
+
+    /// Whether the fragments of `class` that can be cut have too many rows to wait for more.
+    pub fn is_cut_due(&self, class: RangeClass, row_count: u64) -> bool {
+        let RangeClass::Subtree { bit_count, prefix } = class else { return false };
+        let ranges = self.ranges.iter().filter(|it| it.0.unbounded_shr(bit_count) == prefix);
+        let base_row_counts = ranges.filter_map(|it| Some(u64::from(it.1?.physical_row_count)));
+        row_count >= MIN_CUT_ROW_COUNT.into()
+            && row_count >= base_row_counts.sum::<u64>() / SUBTREE_DIVISOR
     }
 
     /// Cuts the sorted `rows` at the lowest level of the tree whose parts are large enough.
