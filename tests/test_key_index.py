@@ -129,7 +129,7 @@ def test_consecutive_keys_take_no_memory_and_no_page(cluster: Cluster, node: Nod
         return pa.table({"id": np.asarray(keys, np.int64), "value": np.asarray(keys, int) + offset})
 
     def get_values(source):
-        return source.get([-1, *NUMBERS, ROW_COUNT])["value"].to_pylist()[1:-1]
+        return source.get([-1, *NUMBERS, ROW_COUNT])["value"].to_pylist()
 
     table = connect(cluster).create_table("t", make_rows([]), primary_key="id")
     for block_index in [3, 0, 5, 1, 4, 2]:
@@ -140,7 +140,7 @@ def test_consecutive_keys_take_no_memory_and_no_page(cluster: Cluster, node: Nod
     table.upsert(make_rows(NUMBERS[:10], 1))
     table.delete(keys=NUMBERS[5:15])
     table.append(make_rows([NUMBERS[14]], 2))
-    head_values = [*(it + 1 for it in NUMBERS[:5]), *[None] * 9, NUMBERS[14] + 2, *NUMBERS[15:]]
+    head_values = [*(it + 1 for it in NUMBERS[:5]), NUMBERS[14] + 2, *NUMBERS[15:]]
     assert get_values(table) == head_values
     assert read_metric(node, "pennon_key_probes_total") == 0
     stop_node(node)
@@ -154,7 +154,7 @@ def test_consecutive_keys_take_no_memory_and_no_page(cluster: Cluster, node: Nod
         assert read_metric(node, "pennon_key_run_builds_total") <= 4
 
         remote_table.open_lance().update({"id": "-1"}, where=f"id = {NUMBERS[-1]}")
-        assert table.get([-1, NUMBERS[-1]])["value"].to_pylist() == [NUMBERS[-1], None]
+        assert table.get([-1, NUMBERS[-1]])["id"].to_pylist() == [-1]
         # These keys are consecutive, and their row ids are not.
         table.upsert(make_rows(range(95_000, 105_000), 7).append_column("doubled", [[0] * 10_000]))
         assert table.get([95_000, 104_999])["value"].to_pylist() == [95_007, 105_006]

@@ -151,7 +151,9 @@ impl TablePlacement {
         } else if row_ids.is_sorted() && find_shard(offsets.start) == find_shard(offsets.end - 1) {
             runs.push((find_shard(offsets.start), offsets));
         } else {
-            for (shard_index, offset) in offsets.map(|offset| (find_shard(offset), offset)) {
+            let mut rows = row_ids.iter_offsets(offsets.clone());
+            for offset in offsets {
+                let shard_index = rows.next().map_or(0, |row| self.get_shard_index(row.1));
                 match runs.last_mut().filter(|run| run.0 == shard_index) {
                     Some(run) => run.1.end += 1,
                     None => runs.push((shard_index, offset..offset + 1)),

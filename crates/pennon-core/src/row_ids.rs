@@ -151,6 +151,17 @@ impl RowIdSequence {
         self.iter_ranges().flatten().map(RowId)
     }
 
+    /// Those of `offsets` that the sequence has, each with its row id. It searches only for the first.
+    pub fn iter_offsets(&self, offsets: Range<u32>) -> impl Iterator<Item = (u32, RowId)> {
+        let Range { start, end } = offsets;
+        let first_run = self.runs.as_ref().and_then(|it| it.find_run(|_, offset| offset <= start));
+        let runs = self.iter_runs_from(first_run.unwrap_or_default());
+        runs.take_while(move |run| run.1.start < end).flat_map(move |(first_row_id, run)| {
+            let get_row = move |at| (at, RowId(first_row_id + u64::from(at - run.start)));
+            (run.start.max(start)..run.end.min(end)).map(get_row)
+        })
+    }
+
     fn find_run(&self, is_reached: impl Fn(u64, u32) -> bool) -> Option<(u64, Range<u32>)> {
         let (block_index, run_index) =
             self.runs.as_ref().map_or(Some((0, 0)), |runs| runs.find_run(is_reached))?;
@@ -158,10 +169,16 @@ impl RowIdSequence {
     }
 
     fn iter_runs(&self) -> impl ExactSizeIterator<Item = (u64, Range<u32>)> + Clone {
+        self.iter_runs_from((0, 0))
+    }
+
+    fn iter_runs_from(
+        &self,
+        (mut block_index, first_run_index): (usize, usize),
+    ) -> impl ExactSizeIterator<Item = (u64, Range<u32>)> + Clone {
         let run_count =
             self.runs.as_ref().map_or(usize::from(self.row_count > 0), |runs| runs.starts.len());
-        let mut block_index = 0;
-        (0..run_count).map(move |run_index| {
+        (first_run_index..run_count).map(move |run_index| {
             let is_first = self
                 .runs
                 .as_ref()
@@ -225,6 +242,11 @@ mod tests {
 
             prop_assert!(sequence.iter().eq(expected.iter().copied()));
             prop_assert_eq!(sequence.get_row_id(expected.len() as u32), None);
+            let row_count = expected.len() as u32;
+            for offsets in [0..row_count + 1, row_count / 3..row_count / 2, row_count..row_count + 9] {
+                let rows = (0..).zip(expected.iter().copied()).filter(|it| offsets.contains(&it.0));
+                prop_assert!(sequence.iter_offsets(offsets.clone()).eq(rows));
+            }
             let edges = ranges.iter().flat_map(|range| [range.start.saturating_sub(1), range.start, range.end.saturating_sub(1), range.end]);
             for row_id in edges.map(RowId) {
                 let offset = expected.iter().position(|id| *id == row_id).map(|offset| offset as u32);

@@ -334,8 +334,7 @@ impl RowLocator {
         let Some(&slot) = self.slots_by_fragment.get(&fragment.id) else { return };
         // Consecutive rows are inserted together, which keeps whole blocks in constant space.
         let mut run = (0..0, 0);
-        for offset in offsets.clone() {
-            let Some(row_id) = fragment.row_ids.get_row_id(offset) else { break };
+        for (offset, row_id) in fragment.row_ids.iter_offsets(offsets.clone()) {
             let Some(location) = self.head_locations.get_location(row_id) else { continue };
             if self.find_successor(location.slot, row_id) != Some(slot) {
                 continue;
@@ -400,12 +399,14 @@ impl RowLocator {
     /// Those of a fragment's `offsets` that a retained version reads.
     pub fn list_read_offsets(&self, fragment: &Fragment, offsets: Range<u32>) -> Vec<u32> {
         let Some(&slot) = self.slots_by_fragment.get(&fragment.id) else { return Vec::new() };
-        let is_read = |&offset: &u32| {
-            fragment.row_ids.get_row_id(offset).is_some_and(|row_id| {
-                self.iter_locations(row_id, Version(0)).any(|it| it == Location { slot, offset })
-            })
+        // The undo log is much larger than the CPU's caches.
+        let has_old_rows = self.get_slot(slot).has_replaced_rows;
+        let is_read = |&(offset, row_id): &(u32, RowId)| {
+            let location = Location { slot, offset };
+            self.head_locations.get_location(row_id) == Some(location)
+                || has_old_rows && self.iter_locations(row_id, Version(0)).any(|it| it == location)
         };
-        offsets.filter(is_read).collect()
+        fragment.row_ids.iter_offsets(offsets).filter(is_read).map(|row| row.0).collect()
     }
 
     /// Forgets a compacted source at once if no version reads it, and then returns true.

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use pennon_core::*;
+use pennon_index::PageKeys;
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
 pub const KEY_COUNT: i64 = 1500;
