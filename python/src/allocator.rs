@@ -60,6 +60,18 @@ fn store_block(block: Block) -> Option<()> {
     (cached_bytes + block.layout.size() <= MAX_CACHED_BYTES).then(|| *slot = Some(block))
 }
 
+/// A new block then takes one page fault for each 2 MiB. The advice is ignored if the kernel refuses it.
+#[cfg(target_os = "linux")]
+fn request_huge_pages(block: *mut u8, size_bytes: usize) {
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+    if size_bytes >= 2 * HUGE_PAGE_BYTES && !block.is_null() {
+        let offset = block.addr().wrapping_neg() % HUGE_PAGE_BYTES;
+        let length = (size_bytes - offset) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        // SAFETY: the range lies in the block, and the advice does not change its contents.
+        unsafe { libc::madvise(block.add(offset).cast(), length, libc::MADV_HUGEPAGE) };
+    }
+}
+
 pub async fn run_block_cleanup() {
     loop {
         tokio::time::sleep(CLEANUP_INTERVAL).await;
@@ -84,8 +96,13 @@ unsafe impl GlobalAlloc for CachingAllocator {
         let layout = round_layout(layout);
         match take_block(layout) {
             Some(block) => std::ptr::with_exposed_provenance_mut(block.address),
-            // SAFETY: the caller's size is not zero.
-            None => unsafe { System.alloc(layout) },
+            None => {
+                // SAFETY: the caller's size is not zero.
+                let pointer = unsafe { System.alloc(layout) };
+                #[cfg(target_os = "linux")]
+                request_huge_pages(pointer, layout.size());
+                pointer
+            }
         }
     }
 
