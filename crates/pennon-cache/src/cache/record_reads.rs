@@ -77,6 +77,15 @@ impl DiskRead {
         self.ram_bytes + self.iter_runs().map(get_run_bytes).sum::<usize>()
     }
 
+    /// Takes over the reads of the same records that [`PageCache::read_ahead`] has made for `earlier`.
+    pub fn reuse_reads(&mut self, earlier: Self) {
+        for run in earlier.runs.into_iter().filter(RecordRun::is_read) {
+            if let Ok(index) = self.runs.binary_search_by_key(&run.get_id(), RecordRun::get_id) {
+                self.runs[index].reuse_read(run);
+            }
+        }
+    }
+
     fn iter_runs(&self) -> impl Iterator<Item = (&RecordRun, &[usize])> {
         self.runs.iter().zip(self.run_ranges.iter().map(|range| &self.positions[range.clone()]))
     }
@@ -116,6 +125,13 @@ impl PageCache {
         read: impl FnOnce(&[&[u8]]) -> T,
     ) -> Option<T> {
         self.ram.peek_records(requests, read)
+    }
+
+    /// Performs the reads of `disk_read`, for [`DiskRead::reuse_reads`]. It copies nothing into RAM.
+    pub async fn read_ahead(&self, disk_read: &mut DiskRead) {
+        if let Some(disk) = &self.disk {
+            disk.read_runs(&mut disk_read.runs, ReadPriority::Demand).await;
+        }
     }
 
     /// Performs the `disk_read` that [`Self::locate_records`] returned for `requests`, and calls

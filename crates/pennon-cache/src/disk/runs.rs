@@ -51,6 +51,21 @@ impl RecordRun {
         matches!(self.state, RunState::Absent)
     }
 
+    pub fn is_read(&self) -> bool {
+        matches!(self.state, RunState::Read(..))
+    }
+
+    /// The extent's key, and the bounds of the records.
+    pub fn get_id(&self) -> (ExtentKey, Option<(u32, u32)>) {
+        (self.key, self.records.as_ref().map(|records| (records.start, records.end)))
+    }
+
+    /// Takes the buffer of a run with the same id.
+    pub fn reuse_read(&mut self, earlier: Self) {
+        assert_eq!(self.get_id(), earlier.get_id());
+        self.state = earlier.state;
+    }
+
     /// A bound on the bytes of the records.
     pub fn get_size_bytes(&self) -> usize {
         match &self.state {

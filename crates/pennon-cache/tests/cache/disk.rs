@@ -335,6 +335,30 @@ async fn close_records_share_a_read_and_those_between_them_do_not_enter_ram() {
 }
 
 #[tokio::test]
+async fn read_ahead_is_reused_only_for_the_same_records() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = reopen_filled_cache(&build_config(directory.path(), 128 * MIB)).await;
+    let locate_records = |records: &[(u64, u32)]| {
+        let requests = Vec::from_iter(records.iter().map(|it| (get_key(it.0), it.1)));
+        let RecordLookup::OnDisk(disk_read) = cache.locate_records(&requests, |_| ()) else {
+            panic!("the records {records:?} are not on the disk");
+        };
+        (requests, disk_read)
+    };
+    let (_, mut early_read) = locate_records(&[(5, 20), (5, 21), (6, 1), (7, 1), (8, 30), (9, 9)]);
+    cache.read_ahead(&mut early_read).await;
+    assert_eq!(cache.get_statistics().disk_read_count, 5);
+
+    let records = [(9, 9), (5, 21), (4, 1), (6, 1), (6, 2), (8, 10), (5, 20)];
+    let (requests, mut disk_read) = locate_records(&records);
+    disk_read.reuse_reads(early_read);
+    let copy_records = |records: &[&[u8]]| Vec::from_iter(records.iter().map(|it| it.to_vec()));
+    let result = cache.read_located_records(&requests, disk_read, copy_records).await;
+    assert!(result.unwrap() == records.map(|(number, index)| generate_record(number, index)));
+    assert_eq!(cache.get_statistics().disk_read_count, 8);
+}
+
+#[tokio::test]
 async fn one_pass_misses_a_damaged_record() {
     let directory = tempfile::tempdir().unwrap();
     let cache = reopen_filled_cache(&build_config(directory.path(), 128 * MIB)).await;

@@ -6,7 +6,7 @@ use pennon_index::LocatedRows;
 use pennon_proto::service::FetchRequest;
 use pennon_transport::Body;
 
-use super::{FetchOrigin, Fetcher, RecordAddresses, ReplySchemas};
+use super::{FetchOrigin, Fetcher, RecordAddresses, ReplySchemas, early_read::EarlyRead};
 use crate::{
     pages::RowAssemblies,
     runtime::{MemoryClass, rpc_threads},
@@ -42,10 +42,13 @@ impl Fetcher {
         &self,
         request: &FetchRequest,
         origin: FetchOrigin,
-        hit: Box<DiskHit>,
+        mut hit: Box<DiskHit>,
+        early_read: Option<Box<EarlyRead>>,
     ) -> Option<Result<Body>> {
         let cache = &self.pages.cache;
-        if let Err(error) = self.check_disk_load(origin) {
+        if let Some(early_read) = early_read {
+            hit.disk_read.reuse_reads(early_read.disk_read);
+        } else if let Err(error) = self.check_disk_load(origin) {
             return Some(Err(error));
         }
         let _expected_result = rpc_threads::start_disk_hit();

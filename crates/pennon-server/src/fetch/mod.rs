@@ -201,12 +201,13 @@ impl Fetcher {
         {
             return Box::pin(waiting::answer_large_fetch(self, request, origin)).await;
         }
+        let mut early_read = None;
         loop {
             match self.try_fetch(request, origin, has_passed_barrier) {
                 InlineFetch::Done(result) => return result,
                 InlineFetch::NeedsBarrier => {}
                 InlineFetch::NeedsDisk(hit) => {
-                    match Box::pin(self.answer_disk_hit(request, origin, hit))
+                    match Box::pin(self.answer_disk_hit(request, origin, hit, early_read.take()))
                         .in_stage(Stage::Disk)
                         .await
                     {
@@ -217,18 +218,22 @@ impl Fetcher {
                 InlineFetch::NeedsWait => break,
             }
             let arrived_at = tokio::time::Instant::now();
-            if !rpc_threads::should_read_early() {
-                rpc_threads::pass_table_barrier(&self.cluster.catalog, request.table_id)
-                    .in_stage(Stage::Barrier)
-                    .await?;
-            } else if let Some(reply) = Box::pin(self.read_during_barrier(request, origin)).await? {
-                return Ok(reply);
+            let pass_barrier =
+                || rpc_threads::pass_table_barrier(&self.cluster.catalog, request.table_id);
+            if rpc_threads::should_read_early() && origin != FetchOrigin::KeyLookup {
+                early_read = Box::pin(self.read_during_barrier(request, pass_barrier())).await?;
+            } else {
+                pass_barrier().in_stage(Stage::Barrier).await?;
             }
             has_passed_barrier = true;
+            if early_read.is_some() {
+                continue;
+            }
             self.backlog.wait_for_turn(arrived_at).in_stage(Stage::Queue).await;
             // Nearly all the work is still ahead, and a barrier releases many fetches at once.
             self.admit_fetch(request, tenant).await?;
         }
+        drop(early_read);
         Box::pin(waiting::answer_fetch(self, request, origin, has_passed_barrier)).await
     }
 

@@ -59,6 +59,7 @@ thread_local! {
     static FETCHES_COUNTED_SINCE: Cell<Instant> = Cell::new(Instant::now());
     static FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
     static DISK_HIT_COUNT: Cell<u32> = const { Cell::new(0) };
+    static IS_DISK_BOUND: Cell<bool> = const { Cell::new(false) };
     static READS_EARLY: Cell<bool> = const { Cell::new(false) };
     /// The requests that have shared `NEXT_BARRIER` since this thread last joined a round.
     static SHARING_REQUEST_COUNT: Cell<u32> = const { Cell::new(0) };
@@ -127,6 +128,7 @@ fn adapt_polling(poll_interval: Duration, connection_count: u64, elapsed: Durati
         && connection_count >= MIN_POLLED_CONNECTION_COUNT;
     let is_disk_bound =
         fetches_per_s > 0.0 && disk_hits_per_s >= MIN_DISK_HIT_SHARE * fetches_per_s;
+    IS_DISK_BOUND.set(is_disk_bound);
     READS_EARLY.set(is_disk_bound);
     set_poll_interval(match (is_busy, is_disk_bound) {
         (false, _) => Duration::ZERO,
@@ -165,7 +167,8 @@ pub async fn pass_table_barrier(catalog: &CatalogClient, table_id: TableId) -> R
         return Box::pin(catalog.pass_table_barrier(table_id)).await;
     }
     // Follow-up polls cost 3 to 4 µs a fetch, and save half a poll interval.
-    let _expected_result = catalog.is_catalog_distant().then(expect_result);
+    let _expected_result =
+        (IS_DISK_BOUND.get() || catalog.is_catalog_distant()).then(expect_result);
     let result = share_next_round(catalog);
     catalog.wait_for_table(result.wait().await.as_ref().map_err(Clone::clone)?, table_id).await
 }
