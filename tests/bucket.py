@@ -1,5 +1,6 @@
 """Lance tables as plain pylance sees them, straight on the store."""
 
+import dataclasses
 from typing import Any
 
 import lance
@@ -52,3 +53,11 @@ def scan_with_lineage(dataset: lance.LanceDataset) -> list[dict[str, Any]]:
     """Returns every column, with row ids and row versions, in row id order."""
     rows = dataset.to_table(columns=dataset.schema.names + LINEAGE_COLUMNS)
     return list(rows.sort_by("_rowid").to_pylist())
+
+
+def append_fragment(plain_table: PlainTable, rows: Any, fragment_id: int) -> None:
+    options = plain_table.storage_options
+    [fragment] = lance.fragment.write_fragments(rows, plain_table.uri, storage_options=options)
+    operation = lance.LanceOperation.Append([dataclasses.replace(fragment, id=fragment_id)])
+    version = plain_table.open().version
+    lance.LanceDataset.commit(plain_table.uri, operation, version, storage_options=options)

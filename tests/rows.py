@@ -35,6 +35,11 @@ def make_rows(keys: Iterable[int], revision: int = 0, schema: pa.Schema = SCHEMA
     return pa.Table.from_pylist(rows, schema)
 
 
+def keep_row_addresses(rows: pa.Table) -> pa.Table:
+    """A table that is created from the result has stable row ids only if its writer asks."""
+    return rows.replace_schema_metadata({"pennon:stable-row-ids": "false"})
+
+
 def sort_rows(rows: pa.Table) -> list[dict[str, Any]]:
     return sorted(rows.to_pylist(), key=lambda row: row["id"])
 

@@ -419,3 +419,34 @@ def test_run_end_lists_over_an_empty_string_slice_are_stored(database, unique_na
     table = database.create_table(unique_name, pa.schema({"value": lists.type}))
     result = table.append(pa.table({"value": pa.RunEndEncodedArray.from_arrays([2], lists)}))
     assert table.take(result.row_ids)["value"].to_pylist() == [[], []]
+
+
+@pytest.mark.parametrize(
+    ("value", "path"), [(None, "value"), ([], r"value\[\]"), ({"a": None}, "value.a")]
+)
+def test_column_whose_type_cannot_be_inferred_is_refused(cluster, unique_name, value, path):
+    database = pennon.connect(cluster.url, cluster.api_key)
+    with pytest.raises(pennon.InvalidInputError, match=f'"{path}" has no value.*schema='):
+        database.create_table(unique_name, [{"id": 1, "value": value}])
+
+
+def test_json_column_takes_dicts_lists_and_text(cluster, unique_name):
+    schema = pa.schema({"id": pa.int64(), "value": pa.json_()})
+    table = pennon.connect(cluster.url, cluster.api_key).create_table(unique_name, schema, "id")
+    values = [{"b": [1, None], "a": "é"}, [0.5, {}], '"text"', None]
+    table.upsert([{"id": key, "value": value} for key, value in enumerate(values)])
+    expected = ['{"a":"é","b":[1,null]}', "[0.5,{}]", '"text"', None]
+    assert table.get(range(4))["value"].to_pylist() == expected
+    for value in [{1: "a"}, {"a": float("nan")}, {"a": b"bytes"}]:
+        with pytest.raises(pennon.InvalidInputError, match=r'"value".*value 1 .*as JSON text'):
+            table.upsert([{"id": 0, "value": {}}, {"id": 1, "value": value}])
+
+
+def test_refusal_of_a_value_names_its_row(cluster, unique_name):
+    schema = pa.schema({"id": pa.string(), "count": pa.int8(), "text": pa.string()})
+    table = pennon.connect(cluster.url, cluster.api_key).create_table(unique_name, schema, "id")
+    rows = [{"id": f"k{index}", "count": 300 if index in (37, 80) else 1} for index in range(100)]
+    with pytest.raises(pennon.InvalidInputError, match=r'"count".*\(row 37, key k37\)'):
+        table.append(rows)
+    with pytest.raises(pennon.InvalidInputError, match=r'"count".*\(key k37\)'):
+        table.update(rows)

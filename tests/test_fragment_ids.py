@@ -1,13 +1,11 @@
 """A table stays writable, and its indexes right, when its 32-bit fragment ids run out."""
 
-import dataclasses
 from typing import Any
 
 import lance
 import pytest
-from bucket import PlainTable
+from bucket import PlainTable, append_fragment
 from cluster import Cluster, RemoteTable
-from lance.fragment import write_fragments
 from release_fixture import run_command
 from rows import KEYED_SCHEMA, make_rows, make_vector, scan_and_check_take, sort_rows, upsert_rows
 
@@ -53,14 +51,6 @@ def list_indices(dataset: lance.LanceDataset) -> list[str]:
 def list_dropped_indices(cluster: Cluster, table: RemoteTable) -> list[str]:
     indices = run_command(cluster, "status")["dropped_indices"]
     return [index["index"] for index in indices if index["table"] == table.name]
-
-
-def append_fragment(plain_table: PlainTable, rows: Any, fragment_id: int) -> None:
-    options = plain_table.storage_options
-    [fragment] = write_fragments(rows, plain_table.uri, storage_options=options)
-    operation = lance.LanceOperation.Append([dataclasses.replace(fragment, id=fragment_id)])
-    version = plain_table.open().version
-    lance.LanceDataset.commit(plain_table.uri, operation, version, storage_options=options)
 
 
 def create_exhausted_table(plain_table: PlainTable, model: Model, has_stable_ids: bool) -> None:

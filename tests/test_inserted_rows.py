@@ -3,6 +3,7 @@
 import lance
 import pyarrow as pa
 import pytest
+from rows import keep_row_addresses
 
 import pennon
 
@@ -11,7 +12,7 @@ import pennon
 def test_keyless_snapshot_deletes_only_rows_that_it_has(cluster, table, has_stable_row_ids):
     uri = cluster.get_store_uri(f"external/{table.name}")
     lance.write_dataset(
-        pa.table({"value": [0, 1]}),
+        keep_row_addresses(pa.table({"value": [0, 1]})),
         uri,
         storage_options=cluster.get_store_options(),
         enable_stable_row_ids=has_stable_row_ids,

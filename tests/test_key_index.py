@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 from cluster import Cluster, RemoteTable, start_cluster, wait_until
 from node_process import Node, read_metric, start_node, stop_node
+from rows import keep_row_addresses
 from uuid_rows import make_uuid_rows, make_uuids
 
 import pennon
@@ -91,7 +92,7 @@ def test_keys_of_a_registered_table_follow_lance_commits(
     rows, uri = make_uuid_rows(np.arange(ROW_COUNT)), cluster.get_store_uri("existing/t.lance")
     key_field = pa.field("id", pa.string(), False, {"lance-schema:unenforced-primary-key": "true"})
     lance.write_dataset(
-        rows.cast(rows.schema.set(0, key_field)),
+        keep_row_addresses(rows.cast(rows.schema.set(0, key_field))),
         uri,
         max_rows_per_file=COMMIT_ROW_COUNT,
         enable_stable_row_ids=has_stable_row_ids,

@@ -202,7 +202,7 @@ def set_writer_version(cluster: Cluster, plain_table: PlainTable, version: str |
     store.put_object(Bucket="pennon", Key=key, Body=body)
 
 
-def test_row_counts_of_an_old_lance_release_are_refused_until_lance_recomputes_them(
+def test_row_counts_of_an_old_lance_release_are_read_from_the_files(
     cluster: Cluster, table: RemoteTable, plain_table: PlainTable
 ) -> None:
     dataset = plain_table.write(make_rows(range(5)), "create")
@@ -213,17 +213,10 @@ def test_row_counts_of_an_old_lance_release_are_refused_until_lance_recomputes_t
     lance.LanceDataset.commit(dataset, lance.LanceOperation.Append([fragment]), read_version=1)
     assert plain_table.open().count_rows() == 8
     set_writer_version(cluster, plain_table, None)
-    with pytest.raises(ApiError, match=r"version 2 .*row counts may be wrong; commit with"):
-        table.post("register", {"location": plain_table.uri})
-    assert (plain_table.open().version, plain_table.open().count_rows()) == (2, 10)
-
-    plain_table.open().delete("false")
     plain_table.open().tags.create("old", 2)
-    with pytest.raises(ApiError, match=r"version 2 .*delete the tags"):
-        table.post("register", {"location": plain_table.uri})
-    plain_table.open().tags.delete("old")
     table.post("register", {"location": plain_table.uri})
-    assert [version["version"] for version in table.open_lance().versions()] == [3, 4]
+    assert [table.open_lance(version).count_rows() for version in [1, "old", 3]] == [5, 10, 10]
+    assert plain_table.open().count_rows() == 10
     assert scan_and_check_take(table, table.open_lance())["id"].to_pylist() == list(range(10))
     table.post("deregister")
     assert plain_table.open().count_rows() == 10

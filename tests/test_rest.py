@@ -11,7 +11,7 @@ import lance_namespace as models
 import pyarrow as pa
 import pytest
 from cluster import ApiError, Cluster, RemoteTable, encode_ipc
-from rows import SCHEMA, make_rows, scan_keys
+from rows import SCHEMA, keep_row_addresses, make_rows, scan_keys
 
 
 def replace_column(name: str, values: pa.Array) -> pa.Table:
@@ -182,7 +182,7 @@ def test_take_keeps_request_order_and_omits_absent_rows(table: RemoteTable) -> N
 
 
 def test_take_requires_a_version_without_stable_row_ids(table: RemoteTable) -> None:
-    table.write_lance(make_rows(range(3)), "create")
+    table.write_lance(keep_row_addresses(make_rows(range(3))), "create")
     with pytest.raises(ApiError, match=r"InvalidInput.*version"):
         table.take(row_ids=[0])
     assert table.take(row_ids=[2], version=1)["id"].to_pylist() == [2]

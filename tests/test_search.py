@@ -12,6 +12,7 @@ import pytest
 from cluster import ApiError, RemoteTable, start_cluster, wait_until
 from lance_namespace import QueryTableRequest
 from node_process import read_metric
+from rows import keep_row_addresses
 from search_model import FILTERS, METRICS, Rows
 
 import pennon
@@ -174,7 +175,7 @@ def test_index_is_scanned_with_its_metric(
     rows.vectors[:] = rows.vectors.astype(element_type)
     data = rows.convert_to_arrow(element_type)
     options = {"enable_stable_row_ids": has_stable_row_ids, "max_rows_per_file": 1500}
-    RemoteTable(cluster.api, unique_name).write_lance(data, "create", **options)
+    RemoteTable(cluster.api, unique_name).write_lance(keep_row_addresses(data), "create", **options)
     table = database.open_table(unique_name)
     build_index(table, index_type, metric=metric)
     table.snapshot().to_lance().delete("id % 3 = 0")

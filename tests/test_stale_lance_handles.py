@@ -11,7 +11,7 @@ import pytest
 from cluster import ApiError, Cluster, RemoteTable
 from lance.namespace import RestNamespace
 from lance.optimize import Compaction
-from rows import make_rows, scan_keys
+from rows import keep_row_addresses, make_rows, scan_keys
 
 import pennon
 
@@ -146,7 +146,7 @@ def test_delete_that_was_prepared_on_other_files_is_refused(table: RemoteTable) 
 )
 def test_rewrite_of_other_fragment_contents_is_refused(table: RemoteTable, difference: str) -> None:
     """As for a plan of a version whose number a restore of the catalog has reused."""
-    dataset = table.write_lance(pa.table({"id": range(3)}), "create")
+    dataset = table.write_lance(keep_row_addresses(pa.table({"id": range(3)})), "create")
     dataset.add_columns({"extra": "id + 1"})
     with_other_deletions = dataset.get_fragment(0).delete("id = 2")
     dataset.delete("id = 1")

@@ -20,7 +20,15 @@ import pytest
 from botocore.exceptions import ClientError
 from cluster import ApiError, Cluster, RemoteTable
 from lance.namespace import RestNamespace
-from rows import KEYED_SCHEMA, make_rows, scan_and_check_take, scan_keys, sort_rows, upsert_rows
+from rows import (
+    KEYED_SCHEMA,
+    keep_row_addresses,
+    make_rows,
+    scan_and_check_take,
+    scan_keys,
+    sort_rows,
+    upsert_rows,
+)
 
 Step = Callable[[lance.LanceDataset], Any]
 
@@ -61,18 +69,19 @@ def draw_step(generator: random.Random, dataset: lance.LanceDataset, revision: i
     return generator.choice(steps)
 
 
-@pytest.mark.parametrize("creator", ["pennon", "stable_row_ids", "row_addresses"])
+@pytest.mark.parametrize("creator", ["pennon", "stable_row_ids", "row_addresses", "default"])
 @pytest.mark.parametrize("seed", range(3))
 def test_random_operations_match_a_local_lance_directory(
     table: RemoteTable, tmp_path: Path, creator: str, seed: int
 ) -> None:
     generator = random.Random(f"{creator} {seed}")
     rows = make_rows(range(30), schema=KEYED_SCHEMA)
-    has_stable_row_ids = creator != "row_addresses"
+    has_stable_row_ids = creator in ("pennon", "stable_row_ids")
     lance.write_dataset(rows, tmp_path, enable_stable_row_ids=has_stable_row_ids)
     if creator == "pennon":
         table.create(rows, primary_key="id")
     else:
+        rows = rows if creator == "default" else keep_row_addresses(rows)
         table.write_lance(rows, "create", enable_stable_row_ids=has_stable_row_ids)
 
     version_pairs = [(1, 1)]

@@ -37,6 +37,7 @@ from ._inputs import (
     convert_initial_rows,
     convert_keys,
     convert_row_ids,
+    encode_schema,
     has_python_values,
 )
 from ._requests import (
@@ -104,6 +105,16 @@ class AsyncDatabase(DatabaseBase):
 
     async def open_table(self, name: str) -> AsyncTable:
         return AsyncTable(name, await self._client.open_table(name), self._credentials)
+
+    async def register_table(
+        self, name: str, location: str, primary_key: str | None = None
+    ) -> AsyncTable:
+        """Adopts the Lance table at `location`, a key prefix or URI in the cluster's bucket.
+
+        It rewrites no data file. `primary_key` declares a column whose values are distinct.
+        """
+        table = await self._client.register_table(name, location, primary_key)
+        return AsyncTable(name, table, self._credentials)
 
     async def drop_table(self, name: str) -> None:
         await self._client.drop_table(name)
@@ -241,17 +252,38 @@ class AsyncTable(TableBase):
         keys: Values | None = None,
         *,
         row_ids: Values | None = None,
+        where: str | None = None,
         base_version: int | None = None,
         transaction_id: str | None = None,
     ) -> CommitResult:
-        """Raises `ConflictError` if a commit after `base_version` wrote one of the rows."""
+        """Deletes rows by key, by row id, or by a SQL condition as in `search`, in one version.
+
+        Raises `ConflictError` if a commit after `base_version` wrote one of the rows.
+        """
         keys, row_ids = collect_iterator(keys), collect_iterator(row_ids)
         result = await self._run_with_current_schema(
             lambda schema: self._prepare_delete(
-                schema, keys, row_ids, base_version, transaction_id
+                schema, keys, row_ids, where, base_version, transaction_id
             ),
             transaction_id,
         )
+        return CommitResult(*result)
+
+    async def set_ttl(self, column: str | None, ttl_s: int | None = None) -> None:
+        """Has each row deleted `ttl_s` after the time in `column`. `set_ttl(None)` ends that.
+
+        `column` holds timestamps, dates or Unix seconds. A timestamp without a zone is in UTC. A
+        row whose time is null stays.
+        """
+        await self._prepare_ttl(column, ttl_s)
+
+    async def add_columns(
+        self, schema: pa.Schema | pa.Field, *, transaction_id: str | None = None
+    ) -> CommitResult:
+        """Adds nullable columns, whose values are null. Other writers need not know them."""
+        result = await self._table.add_columns(encode_schema(schema), transaction_id)
+        with suppress(PennonError):
+            await self._prepare_snapshot(result[0])  # Caches the new schema.
         return CommitResult(*result)
 
     async def commit(
@@ -392,11 +424,12 @@ class AsyncSnapshot(SnapshotBase[AsyncTable]):
         keys: Values | None = None,
         *,
         row_ids: Values | None = None,
+        where: str | None = None,
         transaction_id: str | None = None,
     ) -> CommitResult:
         """As `Table.delete`, with this version as the base version."""
         call = self._writer._prepare_delete(
-            self.schema, keys, row_ids, self.version, transaction_id
+            self.schema, keys, row_ids, where, self.version, transaction_id
         )
         return CommitResult(*await call)
 

@@ -60,10 +60,18 @@ def convert_initial_rows(data: Rows | pa.Schema, schema: pa.Schema | None) -> Ro
         return RowSource(data, pa.Table.from_batches([], data))
     table = convert_rows(data, schema)
     if schema is None and has_python_values(data):
+        _refuse_untyped_columns(table)
         schema = _infer_vector_schema(table)
         # Integers among the floats of a vector must fit its type.
         table = table if schema is None else convert_rows(data, schema)
     return RowSource(data, table, schema)
+
+
+def encode_schema(schema: pa.Schema | pa.Field) -> bytes:
+    """An Arrow IPC stream with no rows."""
+    sink = pa.BufferOutputStream()
+    pa.ipc.new_stream(sink, pa.schema([schema] if isinstance(schema, pa.Field) else schema)).close()
+    return bytes(sink.getvalue())
 
 
 def has_python_values(data: object) -> bool:
@@ -267,3 +275,18 @@ def _infer_vector_schema(table: pa.Table) -> pa.Schema | None:
     vectors = table[index].drop_null()
     vector_type = pa.list_(pa.float32(), max(map(len, vectors[:1]), default=0))
     return table.schema.set(index, pa.field("vector", vector_type))
+
+
+def _refuse_untyped_columns(table: pa.Table) -> None:
+    """A column of Arrow's null type would refuse every later value."""
+    pending = [(field.name, field.type) for field in table.schema]
+    for path, data_type in pending:
+        if pa.types.is_null(data_type):
+            raise InvalidInputError(
+                f'column "{path}" has no value in any row, so its type cannot be inferred; give '
+                "it a value in one row, or pass schema="
+            )
+        if pa.types.is_list(data_type):
+            pending.append((f"{path}[]", data_type.value_type))
+        elif pa.types.is_struct(data_type):
+            pending.extend((f"{path}.{field.name}", field.type) for field in data_type)

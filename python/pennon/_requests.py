@@ -79,14 +79,14 @@ def parse_versions(text: str) -> list[VersionInfo]:
     return [VersionInfo(**version) for version in json.loads(text)]
 
 
-def _check_version(version: int | None, name: str) -> int | None:
-    if version is None:
+def _check_unsigned(value: int | None, name: str) -> int | None:
+    if value is None:
         return None
-    if isinstance(version, bool) or not isinstance(version, Integral):
-        raise InvalidInputError(f"{name} must be an integer, not {type(version).__name__}")
-    if not 0 <= version < 2**64:
-        raise InvalidInputError(f"{name} {version} is out of range")
-    return version
+    if isinstance(value, bool) or not isinstance(value, Integral):
+        raise InvalidInputError(f"{name} must be an integer, not {type(value).__name__}")
+    if not 0 <= value < 2**64:
+        raise InvalidInputError(f"{name} {value} is out of range")
+    return value
 
 
 class DatabaseBase:
@@ -117,7 +117,7 @@ class TableBase:
         return self._table.fetch(convert_keys(keys, find_key_field(schema)), columns, with_row_id)
 
     def _prepare_snapshot(self, version: int | None) -> _native.Call[_native.Snapshot]:
-        return self._table.open_snapshot(_check_version(version, "version"))
+        return self._table.open_snapshot(_check_unsigned(version, "version"))
 
     def _open_rows(
         self, schema: pa.Schema, data: Rows, mode: WriteMode, transaction_id: str | None
@@ -132,7 +132,7 @@ class TableBase:
         base_version: int | None,
         transaction_id: str | None,
     ) -> _native.Call[tuple[int, list[int]]]:
-        base_version = _check_version(base_version, "base_version")
+        base_version = _check_unsigned(base_version, "base_version")
         return self._table.write_rows(rows, mode, base_version, transaction_id)
 
     def _prepare_delete(
@@ -140,19 +140,27 @@ class TableBase:
         schema: pa.Schema,
         keys: Values | None,
         row_ids: Values | None,
+        where: str | None,
         base_version: int | None,
         transaction_id: str | None,
     ) -> _native.Call[tuple[int, list[int]]]:
-        rows: _native.Keys | list[int]
-        if keys is not None and row_ids is None:
-            rows = convert_keys(keys, find_key_field(schema))
-        elif row_ids is not None and keys is None:
-            rows = convert_row_ids(row_ids)
-        else:
-            raise InvalidInputError("pass exactly one of keys and row_ids")
-        return self._table.delete(
-            rows, _check_version(base_version, "base_version"), transaction_id
-        )
+        base_version = _check_unsigned(base_version, "base_version")
+        if keys is not None and row_ids is None and where is None:
+            native_keys = convert_keys(keys, find_key_field(schema))
+            return self._table.delete(native_keys, base_version, transaction_id)
+        if row_ids is not None and keys is None and where is None:
+            return self._table.delete(convert_row_ids(row_ids), base_version, transaction_id)
+        if where is not None and keys is None and row_ids is None:
+            return self._table.delete_where(where, base_version, transaction_id)
+        raise InvalidInputError("pass exactly one of keys, row_ids and where")
+
+    def _prepare_ttl(self, column: str | None, ttl_s: int | None) -> _native.Call[str]:
+        if isinstance(ttl_s, float) and ttl_s.is_integer():
+            ttl_s = int(ttl_s)
+        ttl_s = _check_unsigned(ttl_s, "ttl_s")
+        if (column is None) != (ttl_s is None):
+            raise InvalidInputError("pass both column and ttl_s, or None to end the expiry of rows")
+        return self._table.set_ttl(None if column is None or ttl_s is None else (column, ttl_s))
 
 
 TableType = TypeVar("TableType", bound=TableBase)

@@ -24,6 +24,9 @@ class TableDescription:
     """The cache node that is best placed for the table's REST and S3 requests."""
     table_id: int
     """Identifies the table in a REST request, since a name can pass to another table."""
+    has_stable_row_ids: bool
+    ttl_column: str | None
+    ttl_s: int | None
 
 
 @dataclass(frozen=True)

@@ -163,6 +163,8 @@ class Table(_Wrapper[AsyncTable]):
     update = _derive_blocking_method(AsyncTable.update)
     increment = _derive_blocking_method(AsyncTable.increment)
     delete = _derive_blocking_method(AsyncTable.delete)
+    set_ttl = _derive_blocking_method(AsyncTable.set_ttl)
+    add_columns = _derive_blocking_method(AsyncTable.add_columns)
     commit = _derive_blocking_method(AsyncTable.commit)
     search = _derive_blocking_method(AsyncTable.search)
     take = _derive_blocking_method(AsyncTable.take)
@@ -181,6 +183,7 @@ class Database(_Wrapper[AsyncDatabase]):
 
     create_table = _derive_opening_method(AsyncDatabase.create_table, Table)
     open_table = _derive_opening_method(AsyncDatabase.open_table, Table)
+    register_table = _derive_opening_method(AsyncDatabase.register_table, Table)
     drop_table = _derive_blocking_method(AsyncDatabase.drop_table)
     undrop_table = _derive_blocking_method(AsyncDatabase.undrop_table)
     list_tables = _derive_blocking_method(AsyncDatabase.list_tables)

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import datetime
 import itertools
+import json
 import operator
 import re
 import struct
@@ -109,6 +110,9 @@ class Target:
     def build_field(self, name: str, array: pa.Array | pa.ChunkedArray) -> pa.Field:
         return pa.field(name, array.type, metadata=self.metadata or None)
 
+    def is_json(self) -> bool:
+        return getattr(self.table_type, "extension_name", None) == "arrow.json"
+
     def get_storage_type(self) -> pa.DataType:
         table_type = pa.null() if self.table_type is None else self.table_type
         return getattr(table_type, "storage_type", table_type)
@@ -125,6 +129,8 @@ def build_array(values: list[Any], target: Target) -> pa.Array:
             return build_array(values, target)
         if not kinds:
             return pa.nulls(len(values))
+        if kinds & {"dict", "list"} and target.is_json():
+            return _build_json_texts(values)
         if pa.types.is_map(target.get_storage_type()) and kinds <= {"dict", "list"}:
             return _build_maps(values, target)
         if kinds == {"dict"}:
@@ -142,6 +148,22 @@ def build_array(values: list[Any], target: Target) -> pa.Array:
 
 def _map_values(convert: Callable[[Any], Any], values: list[Any]) -> list[Any]:
     return [None if value is None else convert(value) for value in values]
+
+
+def _build_json_texts(values: list[Any]) -> pa.Array:
+    """A string is JSON text already."""
+    texts = []
+    for index, value in enumerate(values):
+        is_text = value is None or isinstance(value, str)
+        try:
+            texts.append(value if is_text else json.dumps(value, allow_nan=False))
+            if not is_text and json.loads(texts[-1]) != value:
+                raise ValueError("it has a tuple, or a key that is not a string")
+        except (TypeError, ValueError, RecursionError) as error:
+            raise ValueError(
+                f"value {index} cannot be stored exactly as JSON ({error}); pass it as JSON text"
+            ) from error
+    return pa.array(texts, pa.string())
 
 
 def _build_scalars(values: list[Any], kind: str, types: set[type]) -> pa.Array:

@@ -99,6 +99,22 @@ impl Client {
         })
     }
 
+    fn register_table(
+        &self,
+        name: String,
+        location: String,
+        primary_key: Option<String>,
+    ) -> PyResult<Call> {
+        let executor = self.0.executor;
+        self.0.prepare_call(|client| async move {
+            let _background_call = executor.require_driver();
+            let table = client.register_table(&name, &location, primary_key.as_deref()).await?;
+            // The table is registered, and its first write caches the schema otherwise.
+            let _ = table.open_snapshot(None).await;
+            Ok(Table(Attached::new(executor, table)))
+        })
+    }
+
     fn create_transaction_id(&self) -> PyResult<String> {
         Ok(self.0.get_value()?.create_transaction_id().to_string())
     }

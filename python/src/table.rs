@@ -3,7 +3,9 @@
 use pennon_client::{
     FetchedRows, MAX_INLINE_BYTES, RowSelector, WriteOperation, run_as_task, run_computation,
 };
-use pennon_core::{CommitResult, ErrorKind, IndexSummary, Result, TransactionId, Version, error};
+use pennon_core::{
+    CommitResult, ErrorKind, IndexSummary, Result, RowTtl, TransactionId, Version, error,
+};
 use pennon_proto::{catalog::VersionRange, service::VersionSelector};
 use pyo3::prelude::*;
 use serde_json::json;
@@ -121,6 +123,31 @@ impl Table {
         })
     }
 
+    fn delete_where(
+        &self,
+        condition: String,
+        base_version: Option<u64>,
+        transaction_id: Option<&str>,
+    ) -> PyResult<Call> {
+        let operation = WriteOperation::DeleteWhere(condition);
+        self.prepare_write(transaction_id, move |table, transaction_id| async move {
+            table.write(transaction_id, base_version.map(Version), operation).await
+        })
+    }
+
+    /// `columns` is an Arrow IPC stream with no rows.
+    fn add_columns(&self, columns: &[u8], transaction_id: Option<&str>) -> PyResult<Call> {
+        let operation = WriteOperation::AddColumns(columns.to_vec().into());
+        self.prepare_write(transaction_id, move |table, transaction_id| async move {
+            table.write(transaction_id, None, operation).await
+        })
+    }
+
+    fn set_ttl(&self, ttl: Option<(String, u64)>) -> PyResult<Call> {
+        let ttl = ttl.map(|(column, ttl_s)| RowTtl { column, ttl_s });
+        self.0.prepare_call(|table| async move { encode_json(&table.set_ttl(ttl).await?) })
+    }
+
     fn commit_transaction(
         &self,
         transaction: String,
@@ -194,7 +221,9 @@ impl Table {
                 "name": info.name.to_string(), "location": info.location, "version": description.version,
                 "primary_key": description.primary_key, "row_count": description.row_count,
                 "fragment_count": description.fragment_count, "url": table.select_url().await?,
-                "table_id": info.id,
+                "table_id": info.id, "ttl_column": info.row_ttl.as_ref().map(|ttl| &ttl.column),
+                "ttl_s": info.row_ttl.as_ref().map(|ttl| ttl.ttl_s),
+                "has_stable_row_ids": description.has_stable_row_ids,
             }))
         })
     }

@@ -61,20 +61,27 @@ impl SeedUrls {
     }
 
     pub async fn fetch_status(&self, options: &ClientOptions) -> Result<ClusterStatus> {
-        // A redirect or a proxy would send the API key to an address that was not configured.
-        let builder = reqwest::Client::builder().no_proxy().redirect(Policy::none());
-        let builder = if self.uses_tls {
-            builder.tls_backend_preconfigured(
-                (*options.build_tls_config().build_client_config()?).clone(),
-            )
-        } else {
-            builder.tls_certs_only([])
-        };
-        let client = builder.timeout(REQUEST_TIMEOUT).build().map_err(convert_http_error)?;
+        let client = build_http_client(options, self.uses_tls, REQUEST_TIMEOUT)?;
         let requests =
             self.urls.iter().map(|url| Box::pin(fetch_from_url(&client, url, &options.api_key)));
         Ok(select_ok(requests).await?.0)
     }
+}
+
+pub(crate) fn build_http_client(
+    options: &ClientOptions,
+    uses_tls: bool,
+    timeout: Duration,
+) -> Result<reqwest::Client> {
+    // A redirect or a proxy would send the API key to an address that was not configured.
+    let builder = reqwest::Client::builder().no_proxy().redirect(Policy::none());
+    let builder = if uses_tls {
+        builder
+            .tls_backend_preconfigured((*options.build_tls_config().build_client_config()?).clone())
+    } else {
+        builder.tls_certs_only([])
+    };
+    builder.timeout(timeout).build().map_err(convert_http_error)
 }
 
 async fn fetch_from_url(
@@ -96,7 +103,7 @@ async fn fetch_from_url(
     Err(Error::new(kind, format!("{} answered {status}: {message}", redact_url(url.as_str()))))
 }
 
-fn convert_http_error(mut error: reqwest::Error) -> Error {
+pub(crate) fn convert_http_error(mut error: reqwest::Error) -> Error {
     // reqwest has already moved the credentials to a header.
     if let Some(url) = error.url_mut() {
         url.set_query(None);

@@ -26,6 +26,7 @@ mod lease;
 mod node;
 mod node_queries;
 mod options;
+mod registration;
 mod request;
 mod router;
 mod search;

@@ -4,10 +4,14 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use arrow::{array::RecordBatch, datatypes::Schema};
 use bytes::Bytes;
-use pennon_core::{CommitResult, Error, ErrorKind, Result, TransactionId, Version, ensure, error};
+use pennon_core::{
+    CommitResult, Error, ErrorKind, Result, RowTtl, TransactionId, Version, ensure, error,
+};
+use pennon_proto::catalog::Command;
 use pennon_proto::service::{
     CommitTransactionRequest, RowSelector, UploadTarget, WriteOperation, WriteRequest, method,
 };
+use pennon_rows::write_ipc_stream;
 
 use crate::{
     EncodedRows, Snapshot, Table, encode_rows,
@@ -67,6 +71,26 @@ impl Table {
         base_version: Option<Version>,
     ) -> Result<CommitResult> {
         self.write(None, base_version, WriteOperation::Delete(rows)).await
+    }
+
+    /// Deletes the rows that match the SQL `condition`, in one version. With a `base_version`, it
+    /// deletes those that matched then, and fails with `Conflict` if a later commit wrote one.
+    pub async fn delete_where(
+        &self,
+        condition: impl Into<String>,
+        base_version: Option<Version>,
+    ) -> Result<CommitResult> {
+        self.write(None, base_version, WriteOperation::DeleteWhere(condition.into())).await
+    }
+
+    /// Has each row deleted [`RowTtl::ttl_s`] after the time in its column. `None` ends that.
+    pub async fn set_ttl(&self, ttl: Option<RowTtl>) -> Result<()> {
+        self.client.execute(Command::SetRowTtl { table_id: self.get_id(), ttl }).await.map(drop)
+    }
+
+    /// Adds nullable columns, whose values are null. Other writers need not know them.
+    pub async fn add_columns(&self, columns: &Schema) -> Result<CommitResult> {
+        self.write(None, None, WriteOperation::AddColumns(write_ipc_stream(columns, &[])?)).await
     }
 
     /// Commits at most once. After `OutcomeUnknown`, call it again with the same arguments.

@@ -118,6 +118,21 @@ pub(crate) fn extract_definition(manifest: &pb::Manifest) -> Result<TableDefinit
     })
 }
 
+/// Makes the column `name` the primary key, unless it is already. It becomes non-nullable.
+pub(crate) fn declare_primary_key(manifest: &mut pb::Manifest, name: &str) -> Result<()> {
+    if let Some(key) = extract_definition(manifest)?.primary_key {
+        ensure!(key == name, InvalidInput, "the table's primary key is {key:?}, not {name:?}");
+        return Ok(());
+    }
+    let field = manifest.fields.iter_mut().find(|field| field.parent_id < 0 && field.name == name);
+    let field = field.ok_or_else(|| {
+        error!(ColumnNotFound, "the primary key column {name:?} is not in the schema")
+    })?;
+    (field.nullable, field.unenforced_primary_key) = (false, true);
+    field.metadata.insert(LANCE_UNENFORCED_PRIMARY_KEY.into(), b"true".into());
+    Ok(())
+}
+
 /// Bounds the size and depth of a schema before Lance's recursive code builds its tree.
 fn check_field_messages(fields: &[Field]) -> Result<()> {
     ensure!(

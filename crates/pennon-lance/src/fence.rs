@@ -15,8 +15,10 @@ use pennon_core::{
 use prost::Message;
 
 use crate::{
+    definition::declare_primary_key,
     flags::{FLAG_EXPORTED, FRAGMENT_FLAGS, compute_file_version_flag},
     manifest::{append_section, build_timestamp, build_writer_version, finish_manifest_file},
+    stable_row_ids::assign_row_ids,
     translate::ParsedManifest,
 };
 
@@ -26,28 +28,57 @@ const _: () = assert!(FRAGMENT_FLAGS & FENCE_READER_FLAG != 0);
 /// The first Lance release that recorded the fragments of an index correctly.
 const MIN_INDEX_WRITER_VERSION: (u64, u64, u64) = (0, 8, 15);
 
-/// Names the metadata of a manifest that Lance recomputes because of its `writer_version`. A fence
-/// or a generated manifest has Pennon's `writer_version`, which would make Lance trust that metadata.
-pub fn find_outdated_metadata(manifest_file: &Bytes) -> Result<Option<&'static str>> {
+/// What Lance recomputes because of a manifest's `writer_version`. A fence or a generated manifest
+/// has Pennon's `writer_version`, which would make Lance trust it.
+pub enum OutdatedMetadata {
+    RowCounts,
+    /// Perhaps the row counts too.
+    IndexCoverage,
+}
+
+pub fn find_outdated_metadata(manifest_file: &Bytes) -> Result<Option<OutdatedMetadata>> {
     let manifest = ParsedManifest::parse(manifest_file)?;
     let Some(pb::manifest::WriterVersion { library, version, .. }) =
         manifest.message.writer_version
     else {
-        return Ok(Some("row counts"));
+        return Ok(Some(match manifest.indices.is_empty() {
+            true => OutdatedMetadata::RowCounts,
+            false => OutdatedMetadata::IndexCoverage,
+        }));
     };
     let writer = WriterVersion { library, version, prerelease: None, build_metadata: None };
     let is_outdated = writer.library == "lance"
         && writer.lance_lib_version().is_none_or(|version| {
             (version.major, version.minor, version.patch) < MIN_INDEX_WRITER_VERSION
         });
-    Ok((is_outdated && !manifest.indices.is_empty()).then_some("index fragment bitmaps"))
+    Ok((is_outdated && !manifest.indices.is_empty()).then_some(OutdatedMetadata::IndexCoverage))
 }
 
-/// The read-only manifest of the version after `head_file`, with the same contents and files.
-pub fn generate_next_fence(head_file: &Bytes, transaction_id: TransactionId) -> Result<Bytes> {
+/// What a registration changes in its table. The default is nothing.
+#[derive(Clone, Copy, Default)]
+pub struct Adoption<'a> {
+    /// It has no effect on a table that cannot get stable row ids.
+    pub assigns_row_ids: bool,
+    /// The caller must check the keys.
+    pub primary_key: Option<&'a str>,
+}
+
+/// The read-only manifest of the version after `head_file`, with the same rows and files.
+pub fn generate_next_fence(
+    head_file: &Bytes,
+    transaction_id: TransactionId,
+    adoption: Adoption,
+) -> Result<Bytes> {
     let writable_file = read_timestamp_ms(head_file).and_then(|it| remove_fence(head_file, it));
     let head_file = writable_file.as_ref().unwrap_or(head_file);
-    let ParsedManifest { message: head, message_offset, .. } = ParsedManifest::parse(head_file)?;
+    let ParsedManifest { message: mut head, message_offset, indices, .. } =
+        ParsedManifest::parse(head_file)?;
+    if adoption.assigns_row_ids {
+        assign_row_ids(&mut head, &indices);
+    }
+    if let Some(name) = adoption.primary_key {
+        declare_primary_key(&mut head, name)?;
+    }
     // The message holds the offsets of the sections before it.
     let mut file = head_file[..message_offset].to_vec();
     let transaction =
@@ -113,7 +144,7 @@ fn build_empty_operation() -> Operation {
     Operation::UpdateConfig(Default::default())
 }
 
-fn encode_transaction(
+pub(crate) fn encode_transaction(
     read_version: Version,
     transaction_id: TransactionId,
     operation: Operation,

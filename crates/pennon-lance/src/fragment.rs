@@ -134,7 +134,7 @@ fn encode_sparse_row_ids(row_ids: &RowIdSequence) -> Option<Bytes> {
 }
 
 /// Takes time proportional to the runs, unless another encoding is smaller than ranges.
-fn encode_row_ids(row_ids: &RowIdSequence) -> Bytes {
+pub(crate) fn encode_row_ids(row_ids: &RowIdSequence) -> Bytes {
     let ranges = row_ids.iter_ranges();
     let range_bytes = ranges.len() as u64 * RANGE_SEGMENT_BYTES;
     let packed_sequence =

@@ -25,6 +25,7 @@ mod lz4_stream;
 mod manifest;
 mod metadata_cache;
 mod names;
+mod new_columns;
 mod packed_nulls;
 mod partial_dictionaries;
 mod read;
@@ -33,6 +34,7 @@ mod small_file;
 mod small_footer;
 mod source;
 mod split_lists;
+mod stable_row_ids;
 mod storable_fields;
 mod stored_dictionary;
 mod stored_types;
@@ -50,8 +52,8 @@ pub use dictionaries::DictionaryBudget;
 pub use encode::{FileEncoder, encode_file};
 pub use export::{list_manifest_files, rename_deletion_file};
 pub use fence::{
-    build_empty_commit, find_outdated_metadata, generate_next_fence, generate_placeholder_fence,
-    upgrade_export,
+    Adoption, OutdatedMetadata, build_empty_commit, find_outdated_metadata, generate_next_fence,
+    generate_placeholder_fence, upgrade_export,
 };
 pub use file_schema::read_file_definition;
 pub use fragment::generate_deletion_file;
@@ -75,14 +77,16 @@ pub use manifest::{
 };
 pub use metadata_cache::{get_metadata_cache_bytes, set_metadata_cache_capacity};
 pub use names::*;
+pub use new_columns::build_new_columns_commit;
 pub use read::{
     get_column_ranges, read_fragment, read_fragment_prefix, read_fragment_row, take_fragment_rows,
 };
 pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
+pub use stable_row_ids::build_row_id_commit;
 pub use translate::{
     BuiltSegment, HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
     build_registered_transaction_id, check_data_replacement, check_overwrite_read_version,
-    check_unique_keys, find_new_file, translate_manifest, translate_row_transaction,
+    check_unique_keys, find_new_file, recount_rows, translate_manifest, translate_row_transaction,
 };
 pub use value_limit::{LimitedSource, ValueLimit};
 pub use vector_index::{IvfFiles, IvfModel, IvfPartitions, VectorSegment, list_vector_segments};

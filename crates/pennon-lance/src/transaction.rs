@@ -80,7 +80,7 @@ pub(crate) fn generate_transaction(
 }
 
 /// A delta holds only the ids of the old fragments, which is all that a conflict check reads.
-fn build_rewrite(
+pub(crate) fn build_rewrite(
     old_ids: impl Iterator<Item = FragmentId>,
     new_fragments: Vec<pb::DataFragment>,
 ) -> LanceOperation {

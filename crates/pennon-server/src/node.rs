@@ -23,6 +23,8 @@ use crate::{
         placement::{self, Placer, drain_tables, join_cluster, wait_until_warm},
         prefetch::{Prefetcher, warm_commit},
         register::Registrar,
+        row_expiry::RowExpiry,
+        row_ids::RowIdAssigner,
     },
     lance_commit::{IndexQueue, LanceCommitter, MAX_FILE_CHECK_AGE},
     lance_files::GeneratedFiles,
@@ -196,6 +198,7 @@ impl Node {
             pages.clone(),
             tables.clone(),
             fetcher.clone(),
+            searcher.clone(),
             Box::new(move |table_id| {
                 export::fence_new_table(fencing_exporter.clone(), table_id).boxed()
             }),
@@ -315,6 +318,21 @@ impl Node {
             placement::watch_store_link(placer.clone(), store, writer).boxed()
         };
         start_job("store link", background, Box::new(watch_store_link));
+        let Services { cluster, tables, committer, .. } = &*self.services;
+        let assigner = Arc::new(RowIdAssigner {
+            cluster: cluster.clone(),
+            runtime: runtime.clone(),
+            tables: tables.clone(),
+            committer: committer.clone(),
+        });
+        start_job("row ids", background, Box::new(move || assigner.clone().run().boxed()));
+        let expiry = Arc::new(RowExpiry {
+            cluster: cluster.clone(),
+            runtime: runtime.clone(),
+            tables: tables.clone(),
+            writer: self.services.writer.clone(),
+        });
+        start_job("row expiry", background, Box::new(move || expiry.clone().run().boxed()));
         start_job("export", background, Box::new(move || export::run(exporter.clone()).boxed()));
     }
 }

@@ -11,6 +11,7 @@ import lance
 import lance_namespace
 import pyarrow as pa
 from support.harness import FAST_STORE, IS_CONTROL, Cluster, finish
+from support.lance_clients import keep_row_addresses
 
 FIRST_RECYCLED_ID = 2**30
 LAST_ID = FIRST_RECYCLED_ID + 100 if IS_CONTROL else 2**32 - 2**29
@@ -38,7 +39,9 @@ with Cluster("--catalog-nodes", 1, "--cache-nodes", 1, *FAST_STORE) as cluster:
     namespace = lance_namespace.connect(
         "rest", {"uri": cluster.url, "header.x-api-key": cluster.key}
     )
-    lance.write_dataset(build_rows("first"), namespace_client=namespace, table_id=["t"])
+    lance.write_dataset(
+        keep_row_addresses(build_rows("first")), namespace_client=namespace, table_id=["t"]
+    )
     table = cluster.connect().open_table("t")
     skip_to_fragment_id(table, FIRST_RECYCLED_ID - 1)
     table.append(build_rows("alice"))

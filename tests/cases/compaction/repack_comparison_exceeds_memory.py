@@ -14,7 +14,7 @@ import pyarrow as pa
 from lance.optimize import Compaction
 from support.deployment import Deployment
 from support.harness import IS_CONTROL, MIB, PeakRss, finish
-from support.lance_clients import build_table_options
+from support.lance_clients import build_table_options, keep_row_addresses
 from support.restored_indexes import restore_catalog
 
 MEMORY_MIB = 256
@@ -26,7 +26,9 @@ with Deployment(1, 1, latency_ms=(0, 0), cache={"memory_bytes": MEMORY_MIB * MIB
     table_options = build_table_options(cluster, url=node.url)
     values = [b"a"] * 20_000 + [os.urandom(MIB) for _ in range(250)]
     rows = pa.table({"id": range(len(values)), "value": values})
-    dataset = lance.write_dataset(rows, enable_stable_row_ids=False, **table_options)
+    dataset = lance.write_dataset(
+        keep_row_addresses(rows), enable_stable_row_ids=False, **table_options
+    )
     dataset.add_columns({"extra": "id + 1"})
     if not IS_CONTROL:
         cluster.require_command("archive")

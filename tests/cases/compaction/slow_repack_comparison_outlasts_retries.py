@@ -13,7 +13,7 @@ from lance.fragment import write_fragments
 from lance.optimize import Compaction
 from support.deployment import Deployment
 from support.harness import IS_CONTROL, MIB, attempt, finish, format_result
-from support.lance_clients import build_table_options
+from support.lance_clients import build_table_options, keep_row_addresses
 
 FRAGMENT_COUNT = 120
 
@@ -23,7 +23,9 @@ with Deployment(1, 1, latency_ms=(300, 300), cache={"memory_bytes": 128 * MIB}) 
     os.environ["AWS_ENDPOINT_URL"] = options["aws_endpoint"]
     table_options, rows = build_table_options(cluster, url=node.url), pa.table({"a": [0], "b": [0]})
     # The server does not compact a table without stable row ids.
-    dataset = lance.write_dataset(rows[:0], enable_stable_row_ids=False, **table_options)
+    dataset = lance.write_dataset(
+        keep_row_addresses(rows[:0]), enable_stable_row_ids=False, **table_options
+    )
     with ThreadPoolExecutor(32) as executor:
         writes = executor.map(lambda it: write_fragments(it, dataset), [rows] * FRAGMENT_COUNT)
         operation = lance.LanceOperation.Append([fragment for (fragment,) in writes])

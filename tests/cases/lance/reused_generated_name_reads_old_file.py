@@ -28,7 +28,13 @@ from support.harness import (
     get_location,
     wait_until,
 )
-from support.lance_clients import Bucket, build_table_options, connect_gateway, open_dataset
+from support.lance_clients import (
+    Bucket,
+    build_table_options,
+    connect_gateway,
+    keep_row_addresses,
+    open_dataset,
+)
 from support.tcp_proxies import TcpProxy
 
 KEEPS_SESSION = "--keep-session" in sys.argv
@@ -145,7 +151,9 @@ with (
     cluster.kill(cluster.store)
     cluster.start(cluster.store)
     bucket, table_options = Bucket(cluster), build_table_options(cluster)
-    [fragment] = lance.write_dataset(pa.table({"id": [1]}), **table_options).get_fragments()
+    [fragment] = lance.write_dataset(
+        keep_row_addresses(pa.table({"id": [1]})), **table_options
+    ).get_fragments()
     prefix = f"{get_location(cluster)}/data/"
     first_dataset = open_dataset(cluster)
     assert read_ids() == [[1], [1]]

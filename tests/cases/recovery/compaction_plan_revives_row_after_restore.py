@@ -19,6 +19,7 @@ import pyarrow as pa
 from lance.optimize import Compaction
 from support.deployment import Deployment
 from support.harness import IS_CONTROL, attempt, finish, format_result
+from support.lance_clients import keep_row_addresses
 
 with Deployment(
     voter_count=1, cache_count=1, latency_ms=(0, 0), catalog={"archive_interval_ms": 600_000}
@@ -37,7 +38,9 @@ with Deployment(
         results = [task.execute(open_dataset()) for task in plan.tasks]
         return Compaction.commit(open_dataset(), results)
 
-    lance.write_dataset(pa.table({"id": range(10)}), max_rows_per_file=5, **build_options())
+    lance.write_dataset(
+        keep_row_addresses(pa.table({"id": range(10)})), max_rows_per_file=5, **build_options()
+    )
     cluster.require_command("archive")
     open_dataset().delete("id = 3")
     queued_plan = pickle.dumps(Compaction.plan(open_dataset(), {}))

@@ -12,6 +12,7 @@ import pyarrow as pa
 from lance.optimize import Compaction
 from support.deployment import Deployment
 from support.harness import IS_CONTROL, MIB, attempt, finish
+from support.lance_clients import keep_row_addresses
 
 FRAGMENT_COUNT = 129
 UPDATED_KEY = FRAGMENT_COUNT - (2 if IS_CONTROL else 1)
@@ -42,7 +43,9 @@ with Deployment(
     rows = pa.table({"id": range(FRAGMENT_COUNT)})
     # The server does not compact a table without stable row ids.
     options = {"max_rows_per_file": 1, "enable_stable_row_ids": False}
-    lance.write_dataset(rows, namespace_client=namespace, table_id=["t"], **options)
+    lance.write_dataset(
+        keep_row_addresses(rows), namespace_client=namespace, table_id=["t"], **options
+    )
     open_dataset().add_columns({"value": "id * 0"})
     cluster.require_command("archive")
     update_value(open_dataset(), 1)

@@ -21,6 +21,7 @@ from lance.file import LanceFileSession
 from support.clocks import build_clock_prefix
 from support.deployment import Deployment, create_s3_client
 from support.harness import IS_CONTROL, attempt, finish, wait_until
+from support.lance_clients import keep_row_addresses
 
 ORPHAN_COUNT = 16_500
 # The clocks start this far behind, and the voters' end this far ahead, so that deletion marks expire.
@@ -100,7 +101,7 @@ with (
     s3, properties = create_s3_client(cluster.store), {"header.x-api-key": cluster.key}
     namespace = lance_namespace.connect("rest", {"uri": cluster.caches[0].url, **properties})
     table_options = {"namespace_client": namespace, "table_id": ["t"]}
-    lance.write_dataset(pa.table({"id": [0]}), **table_options)
+    lance.write_dataset(keep_row_addresses(pa.table({"id": [0]})), **table_options)
     prefix = f"{cluster.connect().open_table('t').describe().location}/data/"
     session = LanceFileSession(
         f"s3://pennon/{prefix}", storage_options=cluster.get_storage_options()

@@ -96,6 +96,11 @@ def connect_namespace(cluster, url=None):
     )
 
 
+def keep_row_addresses(rows):
+    """Pennon gives no stable row ids to a table that is created from the result."""
+    return rows.replace_schema_metadata({"pennon:stable-row-ids": "false"})
+
+
 def build_table_options(cluster, name="t", url=None):
     """The keyword arguments with which pylance finds table `name` through the namespace API."""
     return {"namespace_client": connect_namespace(cluster, url), "table_id": [name]}

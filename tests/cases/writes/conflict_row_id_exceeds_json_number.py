@@ -9,10 +9,13 @@ import lance
 import pyarrow as pa
 from support.deployment import Deployment
 from support.harness import IS_CONTROL, finish
+from support.lance_clients import keep_row_addresses
 
 with Deployment(1, 1, {"ownership_lease_ms": 2000}, latency_ms=(0, 0)) as cluster:
     options = cluster.get_storage_options()
-    lance.write_dataset(pa.table({"id": [0]}), "s3://pennon/t.lance", storage_options=options)
+    lance.write_dataset(
+        keep_row_addresses(pa.table({"id": [0]})), "s3://pennon/t.lance", storage_options=options
+    )
     cluster.post("table/t/register", {"location": "t.lance"}).raise_for_status()
     # Each restore skips at least 2^20 fragment ids.
     for _ in range(0 if IS_CONTROL else 2):

@@ -9,11 +9,14 @@ import lance
 import lance_namespace
 import pyarrow as pa
 from support.harness import IS_CONTROL, SMALL_CLUSTER, Cluster, attempt, finish, format_result
+from support.lance_clients import keep_row_addresses
 
 with Cluster(*SMALL_CLUSTER, "--cache-set", "history_s=1") as cluster:
     properties = {"uri": cluster.url, "header.x-api-key": cluster.key}
     namespace = lance_namespace.connect("rest", properties)
-    lance.write_dataset(pa.table({"id": [0]}), namespace_client=namespace, table_id=["t"])
+    lance.write_dataset(
+        keep_row_addresses(pa.table({"id": [0]})), namespace_client=namespace, table_id=["t"]
+    )
     table = cluster.connect().open_table("t")
     if not IS_CONTROL:
         cluster.cli("retention", "t", "1").check_returncode()

@@ -6,11 +6,11 @@ reads no old version.
 import lance
 import pyarrow as pa
 from support.harness import IS_CONTROL, SMALL_CLUSTER, Cluster, attempt, finish, format_result
-from support.lance_clients import connect_namespace, open_dataset
+from support.lance_clients import connect_namespace, keep_row_addresses, open_dataset
 
 with Cluster(*SMALL_CLUSTER) as cluster:
     lance.write_dataset(
-        pa.table({"id": range(10)}),
+        keep_row_addresses(pa.table({"id": range(10)})),
         mode="create",
         namespace_client=connect_namespace(cluster),
         table_id=["t"],

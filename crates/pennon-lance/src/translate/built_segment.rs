@@ -87,7 +87,8 @@ impl BuiltSegment {
             let indices = indices.filter(|it| it.name == name || is_system_index(&it.name));
             let uuids: Vec<_> = indices.map(|it| it.uuid).collect();
             let request = list_requests(&state.definition)?.remove(name);
-            Result::Ok((uuids, request, state.definition.schema_hash))
+            let definition = &state.definition;
+            Result::Ok((uuids, request, definition.schema_hash, definition.has_stable_row_ids))
         };
         let dependencies = list_dependencies(head)?;
         ensure!(

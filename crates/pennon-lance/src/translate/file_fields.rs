@@ -40,7 +40,7 @@ pub(super) fn list_former_field_names(
 }
 
 /// The ids of the fields that the files of `fragments` hold.
-pub(super) fn collect_field_ids<'a>(
+pub(crate) fn collect_field_ids<'a>(
     fragments: impl IntoIterator<Item = &'a FragmentState>,
 ) -> Result<HashSet<i32>> {
     let mut field_ids = HashSet::new();

@@ -207,6 +207,18 @@ impl<'a> FragmentTranslator<'a> {
         Ok((files, row_count))
     }
 
+    /// Reads the row count from a data file.
+    pub async fn count_rows(&self, message: &pb::DataFragment) -> Result<u64> {
+        let count_rows = async {
+            let files = message.files.iter().map(|file| self.translate_file(file, &[]));
+            let store = FragmentStore::new(&try_join_all(files).await?, self.source.clone());
+            let count_rows = |fragment: FileFragment| async move { fragment.physical_rows().await };
+            // Lance takes 0 for an unknown count.
+            store.run_operation(self.schema, 0, count_rows).await
+        };
+        Ok(count_rows.await.map_err(|error| name_fragment(message.id, error))? as u64)
+    }
+
     async fn translate_file(
         &self,
         message: &pb::DataFile,

@@ -3,16 +3,22 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use lance_table::format::pb;
 use pennon_core::{Delta, Operation, Result, TableState, TransactionId, Version, ensure};
+use prost::Message;
 
 use super::{
     TableSource,
     change::{check_distinct_files, compute_change},
-    fragments::{FragmentTranslator, Trust},
+    fragments::{FRAGMENT_CONCURRENCY, FragmentTranslator, Trust, find_message},
     parse::ParsedManifest,
 };
-use crate::TableSchema;
+use crate::{
+    TableSchema,
+    manifest::{build_writer_version, finish_manifest_file},
+    stable_row_ids::assign_row_ids,
+};
 
 /// The transaction id of a version that a table was registered with. No commit can have it, because
 /// its timestamp is below the catalog's floor.
@@ -26,12 +32,20 @@ pub struct HistoryTranslator {
     state: TableState,
     /// The fragments of the last manifest. An unchanged one is not read again.
     messages: Vec<pb::DataFragment>,
+    assigns_row_ids: bool,
 }
 
 impl HistoryTranslator {
     pub fn new(source: Arc<dyn TableSource>) -> Self {
         let state = TableState::new_uncommitted(source.get_table_id());
-        Self { source, state, messages: Vec::new() }
+        Self { source, state, messages: Vec::new(), assigns_row_ids: false }
+    }
+
+    /// If `head_file` lacks stable row ids and can get them, every version gets them. Lance refuses to
+    /// restore one without them in a table that has them.
+    pub fn assign_row_ids_as_for(&mut self, head_file: &Bytes) {
+        self.assigns_row_ids = ParsedManifest::parse(head_file)
+            .is_ok_and(|mut head| assign_row_ids(&mut head.message, &head.indices));
     }
 
     /// The state of the last manifest.
@@ -46,12 +60,19 @@ impl HistoryTranslator {
         manifest_file: &Bytes,
     ) -> Result<Delta> {
         let mut manifest = ParsedManifest::parse(manifest_file)?;
+        if self.assigns_row_ids {
+            assign_row_ids(&mut manifest.message, &manifest.indices);
+        }
         let parent = &self.state;
         let mut state = manifest.build_empty_state(parent)?;
         ensure!(state.version == version, InvalidInput, "the file holds version {}", state.version);
         state.transaction_id = build_registered_transaction_id(version);
         if state.definition.has_stable_row_ids != parent.definition.has_stable_row_ids {
-            self.messages.clear();
+            // An equal message must not be taken for an equal fragment.
+            self.messages.retain(|old| {
+                find_message(&manifest.message.fragments, old.id)
+                    .is_some_and(|new| new.row_id_sequence != old.row_id_sequence)
+            });
         }
         let schema = TableSchema::new(&state.definition)?;
         let translator =
@@ -72,4 +93,26 @@ impl HistoryTranslator {
         (self.state, self.messages) = (state, manifest.message.fragments);
         Ok(delta)
     }
+}
+
+/// `manifest_file` with the row counts of its data files, for [`crate::OutdatedMetadata::RowCounts`].
+pub async fn recount_rows(manifest_file: &Bytes, source: Arc<dyn TableSource>) -> Result<Bytes> {
+    let mut manifest = ParsedManifest::parse(manifest_file)?;
+    let state = manifest.build_empty_state(&TableState::new_uncommitted(source.get_table_id()))?;
+    let schema = TableSchema::new(&state.definition)?;
+    let translator = &FragmentTranslator::new(&state, &schema, source, Trust::Registered);
+    let recount_fragment = |mut fragment: pb::DataFragment| async move {
+        fragment.physical_rows = translator.count_rows(&fragment).await?;
+        // Lance reads the deletion file for a count of 0.
+        fragment.deletion_file.iter_mut().for_each(|file| file.num_deleted_rows = 0);
+        Result::Ok(fragment)
+    };
+    let message = &mut manifest.message;
+    let fragments = stream::iter(std::mem::take(&mut message.fragments)).map(recount_fragment);
+    message.fragments = fragments.buffered(FRAGMENT_CONCURRENCY).try_collect().await?;
+    message.fragments.retain(|fragment| fragment.physical_rows > 0);
+    message.max_fragment_id = state.next_fragment_id.0.checked_sub(1);
+    message.writer_version = Some(build_writer_version());
+    let sections = manifest_file[..manifest.message_offset].to_vec();
+    finish_manifest_file(sections, &[&message.encode_to_vec()])
 }

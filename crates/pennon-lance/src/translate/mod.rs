@@ -24,9 +24,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 pub use built_segment::BuiltSegment;
 use bytes::Bytes;
+pub(crate) use file_fields::collect_field_ids;
 pub use files::find_new_file;
 pub(crate) use fragments::find_message;
-pub use history::{HistoryTranslator, build_registered_transaction_id};
+pub use history::{HistoryTranslator, build_registered_transaction_id, recount_rows};
 pub use keys::check_unique_keys;
 pub(crate) use parse::ParsedManifest;
 use pennon_core::{
@@ -52,6 +53,7 @@ use crate::{
         DECODED_MANIFEST_FACTOR, build_state_message, estimate_translation_memory_bytes,
         needs_fragment_guard,
     },
+    stable_row_ids::assign_row_ids,
 };
 
 /// Reads the objects and versions of one table. Paths are relative to the table's location.
@@ -100,7 +102,8 @@ pub struct TranslatedCommit {
     pub dependency_version: Option<Version>,
     /// Whether its new files may derive from the rows of the version that it read.
     pub is_edit: bool,
-    /// Whether the client's manifest lacks the primary key of the committed one, which it can load.
+    /// Whether the client's manifest lacks the primary key or the row ids of the committed one, which
+    /// it can load.
     pub needs_reload: bool,
     /// The rows that may have one of `new_keys`.
     released_rows: ReleasedRows,
@@ -170,10 +173,14 @@ pub async fn translate_manifest(
         Base::Empty => TableState::new_uncommitted(parent.table_id),
         Base::Restored(version) => source.retain_table_state(version).await?,
     };
-    let needs_reload = match permissions.base {
+    let mut needs_reload = match permissions.base {
         Base::Empty => manifest.keep_primary_key(parent, false)? && manifest.can_writer_reload(),
         _ => manifest.keep_primary_key(&base, true).map(|_| false)?,
     };
+    // A writer that keeps its own manifest would build its next commit on one without row ids.
+    needs_reload |= parent.version < Version::FIRST
+        && manifest.can_writer_reload()
+        && assign_row_ids(&mut manifest.message, &manifest.indices);
     let base_messages = build_state_message(&base, source.get_file_namer())?.fragments;
     let mut state = manifest.build_empty_state(parent)?;
     // A parent without fragments has no guard, and Lance does not decode the manifest that it commits.

@@ -266,7 +266,8 @@ async fn registered_history_replays_to_the_same_fragments() {
 async fn fence_is_a_read_only_version_that_changes_nothing() {
     let table = TestTable::build().await;
     let head_file = table.generate_manifest(4);
-    let fence = generate_next_fence(&head_file, TransactionId::new(1 << 42, 7)).unwrap();
+    let fence = generate_next_fence(&head_file, TransactionId::new(1 << 42, 7), Default::default())
+        .unwrap();
     assert!(is_read_only_manifest(&fence) && !is_read_only_manifest(&head_file));
     let mut translator = HistoryTranslator::new(Arc::new(table));
     translator.translate_next(Version(4), &head_file).await.unwrap();

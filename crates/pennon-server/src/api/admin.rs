@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::Ordering};
 
 use pennon_core::{ClusterMetadata, Permission, Result, TableInfo, error};
 use pennon_proto::admin::{AdminRequest, DroppedIndex, JobFailure, TableSummary};
-use pennon_proto::catalog::CommandOptions;
+use pennon_proto::catalog::{Command, CommandOptions};
 use pennon_transport::{Body, encode_message};
 
 use super::{
@@ -31,6 +31,13 @@ pub(crate) async fn answer_request(
     let catalog = &services.cluster.catalog;
     let check_cluster_admin =
         || principal.check_permission(&catalog.get_metadata(), &[], Permission::Admin);
+    if let AdminRequest::Execute { command, .. } | AdminRequest::ExecuteOnNamedTable { command, .. } =
+        &request
+        && let Command::SetRowTtl { table_id, ttl: Some(ttl) } = command
+    {
+        services.authorizer.authorize_table(principal, *table_id, Permission::Write).await?;
+        Box::pin(crate::jobs::row_expiry::check_ttl(&services.tables, *table_id, ttl)).await?;
+    }
     match request {
         AdminRequest::Execute { transaction_id, command } => encode_message(
             &services

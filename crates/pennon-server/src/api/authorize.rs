@@ -208,6 +208,7 @@ fn is_table_command(command: &Command) -> bool {
         Command::DropTable { .. }
             | Command::RenameTable { .. }
             | Command::SetRetention { .. }
+            | Command::SetRowTtl { .. }
             | Command::CreateTag { .. }
             | Command::UpdateTag { .. }
             | Command::DeleteTag { .. }
@@ -246,7 +247,8 @@ fn authorize_command(
         Command::RenameTable { table_id, new_name } => {
             check_table(table_id, Admin).and(check_namespace(&new_name.namespace, Admin))
         }
-        Command::CreateTag { table_id, .. }
+        Command::SetRowTtl { table_id, .. }
+        | Command::CreateTag { table_id, .. }
         | Command::UpdateTag { table_id, .. }
         | Command::DeleteTag { table_id, .. }
         | Command::AcquireLease { table_id, kind: LeaseKind::Compaction, .. } => {

@@ -5,3 +5,5 @@ pub mod export;
 pub mod placement;
 pub mod prefetch;
 pub mod register;
+pub mod row_expiry;
+pub mod row_ids;

@@ -13,8 +13,9 @@ use pennon_core::{
     names::{check_new_location, check_new_name},
 };
 use pennon_lance::{
-    DECODED_MANIFEST_FACTOR, FileSource, HistoryTranslator, TableSchema, TableSource,
-    check_unique_keys, find_outdated_metadata, generate_next_fence, is_read_only_manifest,
+    Adoption, DECODED_MANIFEST_FACTOR, FileSource, HistoryTranslator, OutdatedMetadata,
+    TableSchema, TableSource, check_unique_keys, find_outdated_metadata, generate_next_fence,
+    is_read_only_manifest, recount_rows,
 };
 use pennon_proto::catalog::{Command, Registration};
 use pennon_store::{ObjectInfo, Priority, Store};
@@ -41,12 +42,13 @@ pub struct Registrar {
     pub exporter: Arc<Exporter>,
 }
 
-/// The read-only manifest of the version after a directory's head.
+/// The read-only manifest of the version after a directory's head. It adds row ids and a key.
 struct Fence {
     key: String,
     version: Version,
     file: Bytes,
-    timestamp_ms: u64,
+    /// The writable manifest of that version, which changes nothing.
+    empty_file: Option<Bytes>,
     /// Whether Lance could write the directory before.
     follows_writable_head: bool,
 }
@@ -59,6 +61,7 @@ pub async fn register_table(
     registrar: &Arc<Registrar>,
     name: TableName,
     location: &str,
+    primary_key: Option<String>,
     properties: BTreeMap<String, String>,
 ) -> Result<Arc<TableInfo>> {
     let source = Arc::new(BucketTable {
@@ -77,7 +80,8 @@ pub async fn register_table(
         catalog
             .check_registration(name.clone(), source.location.clone(), properties.clone())
             .await?;
-        let (registration, fence) = read_registration(&source, name, properties).await?;
+        let (registration, fence) =
+            read_registration(&source, name, primary_key.as_deref(), properties).await?;
         let result = fence_and_register(registrar, registration, &fence).await;
         match &result {
             Ok(info) => {
@@ -147,7 +151,7 @@ async fn withdraw_fence(source: &BucketTable, fence: &Fence, error: &Error) -> R
     // writable version occupies it instead.
     let unfence = |file: Option<Bytes>| {
         let is_own = file.map_or(may_arrive_late, |file| file == fence.file);
-        remove_fence(&fence.file, fence.timestamp_ms).filter(|_| is_own)
+        fence.empty_file.clone().filter(|_| is_own)
     };
     store.update_object(&fence.key, priority, unfence).await
 }
@@ -156,6 +160,7 @@ async fn withdraw_fence(source: &BucketTable, fence: &Fence, error: &Error) -> R
 async fn read_registration(
     source: &Arc<BucketTable>,
     name: TableName,
+    primary_key: Option<&str>,
     properties: BTreeMap<String, String>,
 ) -> Result<(Registration, Fence)> {
     let (Registrar { cluster, runtime, store, .. }, location) =
@@ -170,7 +175,12 @@ async fn read_registration(
     };
     let stored_keys = directory.list_file_keys().await?;
     let concurrency = (MAX_READ_AHEAD_BYTES / max_bytes.max(1)).clamp(1, MAX_READ_CONCURRENCY);
-    source.reserve_memory(max_bytes * (concurrency + 2 * DECODED_MANIFEST_FACTOR as u64)).await?;
+    source
+        .reserve_memory(max_bytes * (concurrency + 1 + 2 * DECODED_MANIFEST_FACTOR as u64))
+        .await?;
+    let mut translator = HistoryTranslator::new(source.clone());
+    translator
+        .assign_row_ids_as_for(&store.get(&manifests[&head_version].key, Priority::Demand).await?);
     let reads = manifests.into_iter().map(|(version, ObjectInfo { key, .. })| {
         let store = store.clone();
         async move { store.get(&key, Priority::Demand).await.map(|file| (version, file)) }
@@ -178,39 +188,39 @@ async fn read_registration(
     // No read is in flight while the loop's body waits, as it would hold a store permit that the body needs.
     let chunks = stream::iter(reads.collect::<Vec<_>>()).chunks(concurrency as usize);
     let mut files = chunks.then(join_all).flat_map(stream::iter).boxed();
-    let mut translator = HistoryTranslator::new(source.clone());
     let (mut states, mut head_file) = (Vec::new(), Bytes::new());
     while let Some((version, file)) = files.try_next().await? {
         let name_version = |cause: Error| {
             let message = format!("cannot register version {version} of {location:?}: {cause}");
             Error::new(cause.kind, message)
         };
-        if let Some(metadata) = find_outdated_metadata(&file).map_err(name_version)? {
-            let remedy = if version == head_version {
-                r#"commit with a current Lance first, for example `dataset.delete("false")`"#
-            } else if tags.values().any(|tagged_version| *tagged_version == version) {
-                "delete the tags of this version"
-            } else {
-                // The history starts after it.
-                continue;
-            };
-            return Err(name_version(error!(
-                Unsupported,
-                "an old Lance release wrote it, so its {metadata} may be wrong; {remedy}"
-            )));
-        }
-        let delta = match translator.translate_next(version, &file).await {
+        let (is_head, is_tagged) =
+            (version == head_version, tags.values().any(|it| *it == version));
+        let translate = async {
+            let file = repair_manifest(source, file, is_head || is_tagged).await?;
+            Ok((translator.translate_next(version, &file).await?, file))
+        };
+        let (delta, file) = match translate.await {
+            Ok(translation) => translation,
+            Err(error) if is_head || !is_caused_by_version(&error) => {
+                return Err(name_version(error));
+            }
             // Cleanup leaves the manifests and tags of an earlier registration without their files.
             Err(error)
-                if error.kind == ErrorKind::InvalidInput
-                    && version < head_version
-                    && let Some(key) =
-                        directory.find_missing_file(version, &stored_keys).await? =>
+                if is_tagged
+                    && (error.kind != ErrorKind::InvalidInput
+                        || directory.find_missing_file(version, &stored_keys).await?.is_none()) =>
             {
-                tracing::warn!(%version, key, "a version lacks a file, and is not registered");
+                let Error { kind, message, .. } = name_version(error);
+                return Err(Error::new(
+                    kind,
+                    format!("{message}; or delete the tags of this version"),
+                ));
+            }
+            Err(error) => {
+                tracing::warn!(%version, %error, "a version is not registered, nor an older untagged one");
                 continue;
             }
-            delta => delta.map_err(name_version)?,
         };
         states.push((translator.get_state().clone(), delta));
         head_file = file;
@@ -224,18 +234,22 @@ async fn read_registration(
         ));
     }
     drop(stored_keys);
-    // Lance declares primary keys but does not enforce them.
-    check_unique_keys(translator.get_state(), source.clone()).await?;
     let version = Version(head_version.0.saturating_add(1));
     let transaction_id = cluster.catalog.new_transaction_id();
-    let file = generate_next_fence(&head_file, transaction_id)?;
+    let adoption = Adoption { assigns_row_ids: true, primary_key };
+    let file = generate_next_fence(&head_file, transaction_id, adoption)?;
     let delta = translator.translate_next(version, &file).await?;
+    // Lance declares primary keys but does not enforce them.
+    check_unique_keys(translator.get_state(), source.clone()).await?;
     states.push((translator.get_state().clone(), delta));
     let fence = Fence {
         key: directory.format_manifest_key(version),
         version,
         file,
-        timestamp_ms: transaction_id.get_timestamp_ms(),
+        empty_file: remove_fence(
+            &generate_next_fence(&head_file, transaction_id, Adoption::default())?,
+            transaction_id.get_timestamp_ms(),
+        ),
         follows_writable_head: !is_read_only_manifest(&head_file),
     };
 
@@ -271,6 +285,32 @@ async fn read_registration(
         was_read_only: !fence.follows_writable_head,
     };
     Ok((registration, fence))
+}
+
+fn is_caused_by_version(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::InvalidInput | ErrorKind::Unsupported) && !error.is_from_store
+}
+
+/// Only a version that `is_required` is worth a read of each of its fragments.
+async fn repair_manifest(
+    source: &Arc<BucketTable>,
+    file: Bytes,
+    is_required: bool,
+) -> Result<Bytes> {
+    match find_outdated_metadata(&file)? {
+        None => Ok(file),
+        Some(OutdatedMetadata::RowCounts) if is_required => {
+            recount_rows(&file, source.clone()).await
+        }
+        Some(OutdatedMetadata::RowCounts) => Err(error!(
+            Unsupported,
+            "an old Lance release wrote it, so its row counts may be wrong"
+        )),
+        Some(OutdatedMetadata::IndexCoverage) => Err(error!(
+            Unsupported,
+            r#"an old Lance release wrote it, so its index fragment bitmaps may be wrong; commit with a current Lance first, for example `dataset.delete("false")`"#
+        )),
+    }
 }
 
 /// The newest consecutive versions, and the tagged ones.

@@ -124,7 +124,7 @@ impl LanceCommitter {
 
     /// Commits the result of `build_intent`, which must be based on the head, while the node's other
     /// commits wait. Returns the new version.
-    async fn commit_on_head(
+    pub async fn commit_on_head(
         &self,
         table: &Table,
         build_intent: impl Fn(TransactionId) -> Result<Option<Intent>>,
@@ -142,7 +142,7 @@ impl LanceCommitter {
                 result => return result.map(|result| Some(result.version)),
             }
         }
-        Err(error!(Conflict, "other commits won {MAX_ATTEMPT_COUNT} attempts to change an index"))
+        Err(error!(Conflict, "other commits won {MAX_ATTEMPT_COUNT} attempts to commit"))
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod cache;
 mod fragment_blocks;
+mod matching_rows;
 mod pinned_table;
 mod plan;
 mod ranking;
@@ -29,6 +30,7 @@ use pennon_search::{ENGINE_ADVICE, Filter, Query, VectorColumn};
 use pennon_transport::{Body, encode_message};
 use tokio::{sync::Semaphore, time::timeout};
 
+pub use self::matching_rows::MatchingRows;
 use self::{
     cache::{CacheKey, SearchCache},
     pinned_table::PinnedTable,

@@ -44,7 +44,7 @@ const FETCH_RETRY_DELAY: Duration = Duration::from_millis(20);
 const FETCH_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 pub const KEY_WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// The size of an integer key, until the keys of the rows to delete have been read.
-const ESTIMATED_KEY_BYTES: usize = 4;
+pub const ESTIMATED_KEY_BYTES: usize = 4;
 
 /// What a write does to the live rows that it names.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use arrow::{
 use pennon_core::{KeyList, Result, error};
 use pennon_rows::{PartialBatch, add_amounts, encode_keys};
 
-use super::{WriteMode, commit::get_key_field};
+use super::{WriteMode, commit::get_key_field, invalid_rows::convert_rows};
 use crate::pages::Schemas;
 
 pub struct GivenRows<'a> {
@@ -23,7 +23,8 @@ pub struct GivenRows<'a> {
 impl<'a> GivenRows<'a> {
     pub fn new(mode: WriteMode, schemas: &'a Schemas, rows: RecordBatch) -> Result<Self> {
         let key_name = get_key_field(schemas, "an upsert")?.name();
-        let partial = conform_replacements(mode, schemas, key_name, &rows)?;
+        let conform = |rows: &RecordBatch| conform_replacements(mode, schemas, key_name, rows);
+        let partial = convert_rows(schemas, &rows, None, conform)?;
         let keys = encode_keys(&partial.get_batch()[key_name])?;
         Ok(Self { mode, schemas, key_name, rows, partial, keys })
     }

@@ -9,13 +9,16 @@ mod caller;
 mod commit;
 mod create;
 mod edit_queue;
+mod filtered_delete;
 mod given_rows;
 mod input;
 mod insert;
 mod inserted_rows;
+mod invalid_rows;
 mod keys;
 mod memory;
 mod merge;
+mod new_columns;
 mod queued_edits;
 mod remote_claims;
 mod routing;
@@ -34,6 +37,7 @@ use pennon_proto::service::{RowSelector, WriteOperation, WriteRequest};
 pub use self::{
     caller::Caller,
     create::{Overwrite, create_table, create_table_from_stream},
+    new_columns::MAX_NEW_COLUMNS_BYTES,
     routing::{Destination, write_rows, write_stream},
     state::{CommitPause, Writer},
     transaction::Transaction,

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{
     Caller, RowlessWrite, Transaction, WriteMode, WriteOptions, Writer,
     commit::{KEY_WAIT_TIMEOUT, Write},
+    filtered_delete::DeleteScope,
     input::{Input, Segment},
     staging::MAX_INLINE_BYTES,
 };
@@ -97,8 +98,21 @@ pub async fn write_rows(
                     let input = Input::from_buffer(data, &writer.runtime.memory);
                     write_input(&writer, &transaction, options, mode, input).await
                 }
-                Err(RowlessWrite::DeleteWhere(_) | RowlessWrite::AddColumns(_)) => {
-                    Err(error!(Unsupported, "this release does not support the operation"))
+                Err(RowlessWrite::DeleteWhere(condition)) => {
+                    transaction.set_operation("delete where");
+                    transaction.set_content(xxh3_64_with_seed(
+                        condition.as_bytes(),
+                        hash_options(options),
+                    ));
+                    let write = Write::start(&writer, &transaction, options).await?;
+                    let delete = write.delete_matching_rows(&condition, DeleteScope::AllRows);
+                    Ok(delete.boxed().await?.expect("a delete of all matches commits").0)
+                }
+                Err(RowlessWrite::AddColumns(schema)) => {
+                    transaction.set_operation("add columns");
+                    transaction.set_content(xxh3_64(&schema));
+                    let write = Write::start(&writer, &transaction, options).await?;
+                    write.add_columns(schema).boxed().await
                 }
                 Err(RowlessWrite::Delete(rows, key_schema)) => {
                     transaction.set_operation("delete");

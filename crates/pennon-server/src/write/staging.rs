@@ -17,6 +17,7 @@ use super::{
     Writer,
     given_rows::select_key,
     input::{Input, RowReader, Segment, Spool},
+    invalid_rows::convert_rows,
     keys::{KeyListSize, check_distinct_keys},
     memory::{WorkingMemory, run_step},
 };
@@ -113,11 +114,15 @@ impl<'a> FileStager<'a> {
     ) -> Result<FileBuilder<'a>> {
         let (schema, slice_bytes) = (self.schemas.lance.get_arrow_schema(), self.get_slice_bytes());
         let (mut reader, mut files) = (RowReader::open(segment, memory).await?, self.start_files());
+        // Only the first segment's offset in the input is known.
+        let mut row_index = self.may_share_object.then_some(0);
         while let Some(rows) = reader.peek_rows(schema, slice_bytes, MAX_SLICE_ROW_COUNT, memory)? {
             reader.skip_rows(rows.num_rows());
             files.make_room(measure_rows(&rows, schema), rows.num_rows(), memory).await?;
             memory.require_json_tree(&rows, schema)?;
-            files.push_rows(self.schemas.lance.conform_batch(&rows)?)?;
+            let conform = |rows: &RecordBatch| self.schemas.lance.conform_batch(rows);
+            files.push_rows(convert_rows(self.schemas, &rows, row_index, conform)?)?;
+            row_index = row_index.map(|index| index + rows.num_rows());
             memory.require_keys(files.get_key_size().estimate_list_bytes())?;
         }
         // A repeated key is refused before the upload, unless the rows fill several files.

@@ -31,6 +31,7 @@ use crate::{
     fetch::Fetcher,
     pages::PageStore,
     runtime::{InStage, MemoryClass, NodeRuntime, PolledThreads, Stage, count_usable_cores},
+    search::Searcher,
     tables::{Table, TableRegistry},
 };
 
@@ -67,6 +68,7 @@ pub struct Writer {
     pub(super) pages: Arc<PageStore>,
     pub(super) tables: Arc<TableRegistry>,
     pub(super) fetcher: Arc<Fetcher>,
+    pub(super) searcher: Arc<Searcher>,
     pub(super) admission: WriteAdmission,
     pub(super) waiting_messages: WaitingMessages,
     pub(super) threads: PolledThreads,
@@ -90,6 +92,7 @@ impl Writer {
         pages: Arc<PageStore>,
         tables: Arc<TableRegistry>,
         fetcher: Arc<Fetcher>,
+        searcher: Arc<Searcher>,
         fence_new_table: FenceNewTable,
     ) -> Result<Arc<Self>> {
         let max_request_bytes = runtime.memory.get_max_bytes(MemoryClass::Request);
@@ -126,6 +129,7 @@ impl Writer {
             pages,
             tables,
             fetcher,
+            searcher,
         }))
     }
 

@@ -83,6 +83,17 @@ pub enum AdminCommand {
         #[command(flatten)]
         target: Target,
     },
+    /// Adopts a Lance table of the cluster's bucket in place
+    Register {
+        table: String,
+        /// A key prefix, or its s3:// URI
+        location: String,
+        /// Declares this column as the primary key. Its values must be distinct
+        #[arg(long)]
+        primary_key: Option<String>,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Brings back a dropped table within its retention
     Undrop {
         table: String,
@@ -145,6 +156,10 @@ pub async fn run_command(command: AdminCommand) -> Result<()> {
         AdminCommand::Placement { table, target } => tables::print_placement(&target, &table).await,
         AdminCommand::Retention { table, retention_s, target } => {
             tables::set_retention(&target, &table, retention_s).await
+        }
+        AdminCommand::Register { table, location, primary_key, target } => {
+            let client = target.connect().await?;
+            Ok(client.register_table(&table, &location, primary_key.as_deref()).await.map(drop)?)
         }
         AdminCommand::Undrop { table, table_id, target } => {
             Ok(target.connect().await?.undrop_table_with_id(&table, table_id.map(TableId)).await?)

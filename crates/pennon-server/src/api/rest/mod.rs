@@ -3,6 +3,7 @@
 mod arrow_reply;
 mod call;
 mod cluster;
+mod edits;
 mod error;
 
 mod indexes;
@@ -53,7 +54,6 @@ const UNSUPPORTED_TABLE_ROUTES: &[&str] = &[
     "analyze_plan",
     "backfill_column",
     "branches/{*rest}",
-    "delete",
     "drop_columns",
     "explain_plan",
     "restore",
@@ -139,13 +139,19 @@ fn build_router(services: Arc<Services>) -> Router<Service> {
         .route("/exists", post(tables::check_table_exists))
         .route("/drop", accept_parameters(post(tables::drop_table), &[IDEMPOTENCY]))
         .route("/rename", accept_parameters(post(tables::rename_table), &[IDEMPOTENCY]))
-        .route("/register", post(tables::register_table))
+        .route("/register", accept_parameters(post(tables::register_table), &[&["primary_key"]]))
         .route("/deregister", post(tables::deregister_table))
         .route("/count_rows", post(tables::count_rows))
         .route("/prefetch", accept_parameters(post(tables::prefetch_table), &[&["wait_ms"]]))
         .route("/create", accept_parameters(post(rows::create_table), &[IDEMPOTENCY, CREATION]))
         .route("/insert", accept_parameters(post(rows::insert_rows), &[ROW_WRITE, &["mode"]]))
         .route("/merge_insert", accept_parameters(post(rows::merge_rows), &[ROW_WRITE, MERGE]))
+        .route("/delete", accept_parameters(post(edits::delete_matching_rows), &[ROW_WRITE]))
+        .route("/set_ttl", accept_parameters(post(edits::set_ttl), &[IDEMPOTENCY]))
+        .route(
+            "/add_null_columns",
+            accept_parameters(post(edits::add_null_columns), &[IDEMPOTENCY]),
+        )
         .route("/increment", accept_parameters(post(rows::increment_rows), &[ROW_WRITE]))
         .route("/delete_rows", accept_parameters(post(rows::delete_rows), &[ROW_WRITE]))
         .route(
@@ -156,6 +162,7 @@ fn build_router(services: Arc<Services>) -> Router<Service> {
         .route("/query", post(search::query_table))
         // LanceDB's `db://` client ends its paths with a slash.
         .route("/count_rows/", post(tables::count_rows))
+        .route("/delete/", accept_parameters(post(edits::delete_matching_rows), &[ROW_WRITE]))
         .route("/describe/", post(tables::describe_table_for_lancedb))
         .route("/query/", post(search::query_table))
         .route(

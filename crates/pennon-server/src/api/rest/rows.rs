@@ -250,7 +250,7 @@ fn parse_merge_mode(call: &Call, primary_key: Option<&str>) -> Result<WriteMode>
     Ok(if is_upsert { WriteMode::Upsert } else { WriteMode::Update })
 }
 
-fn has_base_version(call: &Call) -> bool {
+pub(super) fn has_base_version(call: &Call) -> bool {
     call.iter_parameter_values("base_version").next().is_some()
 }
 
@@ -343,16 +343,25 @@ pub(super) async fn delete_rows(
         }
         rows => (resolve_write_target(&call, call.parse_transaction_id()?, true).await?, rows),
     };
-    let (operation, options) =
-        (WriteOperation::Delete(rows), build_write_options(&call, table_id)?);
     call.body_reservation = None;
-    let (writer, transaction_id) = (call.services.writer.clone(), call.get_transaction_id()?);
-    let request = options.build_request(transaction_id, operation);
+    let (attempt, result) = write_operation(&call, table_id, WriteOperation::Delete(rows)).await?;
+    Ok(Json(json!({"version": result.version, "transaction_id": attempt.transaction_id})))
+}
+
+pub(super) async fn write_operation(
+    call: &Call,
+    table_id: TableId,
+    operation: WriteOperation,
+) -> Result<(WriteAttempt, CommitResult)> {
+    let (options, transaction_id) =
+        (build_write_options(call, table_id)?, call.get_transaction_id()?);
+    let (request, caller) =
+        (options.build_request(transaction_id, operation), call.create_write_caller());
     let result =
-        write::write_rows(&writer, request, 0, Destination::Primary, call.create_write_caller())
-            .await;
-    let result = WriteAttempt::new(transaction_id, table_id).resolve_outcome(&call, result).await?;
-    Ok(Json(json!({"version": result.version, "transaction_id": transaction_id})))
+        write::write_rows(&call.services.writer, request, 0, Destination::Primary, caller).await;
+    let mut attempt = WriteAttempt::new(transaction_id, table_id);
+    let result = attempt.resolve_outcome(call, result).await?;
+    Ok((attempt, result))
 }
 
 #[derive(Deserialize)]

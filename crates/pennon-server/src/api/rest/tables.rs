@@ -250,6 +250,7 @@ pub(super) async fn register_table(
         &call.services.registrar,
         call.get_table_name(),
         location.trim_end_matches('/'),
+        call.get_parameter("primary_key")?,
         properties,
     )
     .await;

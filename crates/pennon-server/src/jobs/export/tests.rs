@@ -170,7 +170,8 @@ async fn final_export_deletes_fences_and_exports_but_no_older_manifest() {
     let store = open_store().await;
     let directory = export_version(&store, 1, false).await.directory;
     let head_file = store.get(&directory.format_manifest_key(Version(1)), Demand).await.unwrap();
-    let fence = generate_next_fence(&head_file, TransactionId::new(1, 1)).unwrap();
+    let fence =
+        generate_next_fence(&head_file, TransactionId::new(1, 1), Default::default()).unwrap();
     store.put(&directory.format_manifest_key(Version(2)), fence, Demand).await.unwrap();
     export_version(&store, 3, true).await;
     // An earlier attempt has left this one.

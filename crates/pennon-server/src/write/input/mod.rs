@@ -19,14 +19,10 @@ use pennon_core::{Result, ensure, error};
 use pennon_rows::{IpcStreamDecoder, read_ipc_stream};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use self::{
-    hashing::InputHasher,
-    rows::DecodedRows,
-    segments::{END_OF_STREAM, SegmentReader},
-};
+use self::{hashing::InputHasher, rows::DecodedRows, segments::SegmentReader};
 pub use self::{
     rows::RowReader,
-    segments::SegmentLimits,
+    segments::{END_OF_STREAM, SegmentLimits},
     spool::{Spool, SpoolDirectory},
 };
 use super::{Transaction, Writer};
