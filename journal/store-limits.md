@@ -21,3 +21,15 @@ library, so the wrapper cannot refresh by it. It asks the library once a second 
 ## Not checked
 
 Nothing ran against Amazon S3. That each key of a bulk delete counts as a write is an assumption of the simulator. Virtual-hosted addressing is tested only by the URL that it builds.
+
+## Runs
+
+`soak.toml`, scaled down, on three cache nodes beside other work, with credentials that last 20 s and a source that fails 30% of its requests. One run each.
+Neither is long enough for cleanup to delete shared objects.
+
+| Limits of a prefix | Load | Throttled writes | Commit p99 | Failed requests | Violations |
+|---|---|---|---|---|---|
+| 5,500 and 3,500 | 5,000 fetches and 2,000 commits a second, 100 s | 0 | 117 ms | 0 | 0 |
+| 550 and 200 | 2,000 and 1,500, 150 s | 6,115 of 42,686 | 232 ms | 0 | 0 |
+
+The second run had no cores of its own, and missed the limit on fetch latency with a late generator.

@@ -100,6 +100,8 @@ def build_next_release() -> Path:
             copy.parent.mkdir(parents=True, exist_ok=True)
             copy.write_bytes(read_changed_source(name))
     command = ["cargo", "build", "--quiet", "--offline", "--release", "--bin", "pennon-next"]
+    # An example selects the features of the dev-dependencies, as `cargo test --workspace` does.
+    command += ["--workspace", "--example", "store_benchmark"]
     subprocess.run([*command, "--target-dir", TARGET_DIRECTORY], cwd=source_directory, check=True)
     return TARGET_DIRECTORY / "release" / "pennon-next"
 

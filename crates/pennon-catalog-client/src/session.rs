@@ -283,7 +283,9 @@ impl SessionManager {
 
     async fn run_session(&self, leader: &Leader) -> Result<Infallible> {
         let (channel, term) = (&leader.channel, leader.term);
-        let connection = channel.get_connection().await?;
+        // Only the leader's own refusal may stop the node, not that of another program at its address.
+        let connection =
+            channel.get_connection().await.map_err(|cause| error!(Unavailable, "{cause}"))?;
         let join_request = (leader.cluster.cluster_id, self.build_heartbeat(None));
         let session_request =
             (self.replica.get_metadata_version(), self.node.as_ref().map(|node| node.id));
