@@ -50,8 +50,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 1024;
 /// An idle node passes this many read barriers in `max_metadata_age`.
 const REFRESHES_PER_METADATA_AGE: u32 = 100;
-/// See [`CatalogClient::is_catalog_distant`].
-const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(1);
 const SUBSCRIPTION_LOCK_COUNT: usize = 1024;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// For requests that copy a log or read or write the archive.
@@ -83,7 +81,7 @@ struct Shared {
     sessions: SessionManager,
     barrier_rounds: SharedRounds<BarrierOutcome>,
     barrier_spacing: parking_lot::Mutex<BarrierSpacing>,
-    is_catalog_distant: AtomicBool,
+    has_eager_barriers: AtomicBool,
     /// Includes the default lane, which has index 0.
     lane_count: AtomicUsize,
     request_permits: Semaphore,
@@ -139,7 +137,7 @@ impl CatalogClient {
             sessions: SessionManager::new(discovery, Replica::new(sink), clock, config.node),
             barrier_rounds: Default::default(),
             barrier_spacing: Default::default(),
-            is_catalog_distant: AtomicBool::new(false),
+            has_eager_barriers: AtomicBool::new(false),
             lane_count: AtomicUsize::new(1),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             version_read_limit: VersionReadLimit::new(),
@@ -252,11 +250,11 @@ impl CatalogClient {
         lane
     }
 
-    /// Whether no barrier of the session has taken under a millisecond, as between zones. The network
-    /// then leaves no latency to spend on sharing a barrier among more reads.
+    /// Whether reads should wait as little as possible for barriers, at a cost in CPU time. They should
+    /// if the catalog is a millisecond or more away, as between zones, and keeps up.
     #[inline]
-    pub fn is_catalog_distant(&self) -> bool {
-        self.shared.is_catalog_distant.load(Ordering::Relaxed)
+    pub fn has_eager_barriers(&self) -> bool {
+        self.shared.has_eager_barriers.load(Ordering::Relaxed)
     }
 
     /// When the newest barrier that has passed was sent.
@@ -809,13 +807,12 @@ impl Shared {
         let started_at = Instant::now();
         let send_barrier = |session: Arc<Session>| session.send_barrier(lane_index);
         let result = self.retry_on_leader(self.barrier_timeout, Duration::ZERO, send_barrier).await;
-        let BarrierRound { outcome, leader_interval_us, min_round_trip } =
+        let BarrierRound { outcome, leader_interval_us, is_eager } =
             result.map_err(convert_read_error)?;
-        let is_distant = min_round_trip >= MIN_DISTANT_ROUND_TRIP;
-        self.is_catalog_distant.store(is_distant, Ordering::Relaxed);
+        self.has_eager_barriers.store(is_eager, Ordering::Relaxed);
         let read_count = self.barrier_rounds.take_concurrent_caller_count();
         let node_interval_us =
-            self.barrier_spacing.lock().record_concurrent_reads(read_count, is_distant);
+            self.barrier_spacing.lock().record_concurrent_reads(read_count, is_eager);
         self.barrier_rounds.set_min_interval_us(leader_interval_us.max(node_interval_us));
         if outcome.is_none() {
             self.record_passed_barrier(started_at);

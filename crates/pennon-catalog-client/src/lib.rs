@@ -10,6 +10,7 @@ mod follower_reads;
 mod lost_commits;
 mod placement_log;
 mod replica;
+mod round_trips;
 mod session;
 mod timer;
 mod version_read_limit;

@@ -32,6 +32,7 @@ use crate::{
     discovery::{ChannelFactory, Discovery, Leader},
     lost_commits::find_lost_commit,
     replica::Replica,
+    round_trips::RoundTrips,
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
@@ -55,8 +56,7 @@ pub(crate) struct Session {
     channel_factory: ChannelFactory,
     /// By the index of the lane.
     barrier_senders: Mutex<BTreeMap<usize, Arc<BarrierSender>>>,
-    /// The duration of the fastest barrier. Load cannot raise it, so it measures the network.
-    min_round_trip: Mutex<Option<Duration>>,
+    round_trips: Mutex<RoundTrips>,
     pub applied_event_count: watch::Sender<u64>,
     /// The subscription changes that have been queued.
     change_count: AtomicU64,
@@ -96,23 +96,16 @@ impl Session {
         };
         let sender =
             self.barrier_senders.lock().entry(lane_index).or_insert_with(create_sender).clone();
-        let round_trip = self.min_round_trip.lock().unwrap_or_default();
+        let round_trip = self.round_trips.lock().get_minimum();
         let BarrierReply { event_count, pending_table_ids: mut table_ids, min_interval_us, .. } =
             sender.send_barrier(applied_count, round_trip).await?;
-        let min_round_trip = self.record_round_trip(sent_at.elapsed());
+        let is_eager = self.round_trips.lock().record_round(sent_at.elapsed());
         let is_lagging = *self.applied_event_count.borrow() < event_count;
         let outcome = is_lagging.then(|| {
             table_ids.iter_mut().for_each(|ids| ids.sort_unstable());
             Arc::new(FeedLag { session: self, event_count, table_ids, sent_at })
         });
-        Ok(BarrierRound { outcome, leader_interval_us: min_interval_us, min_round_trip })
-    }
-
-    /// Returns the least so far.
-    fn record_round_trip(&self, round_trip: Duration) -> Duration {
-        let mut min_round_trip = self.min_round_trip.lock();
-        let round_trip = min_round_trip.map_or(round_trip, |earlier| earlier.min(round_trip));
-        *min_round_trip.insert(round_trip)
+        Ok(BarrierRound { outcome, leader_interval_us: min_interval_us, is_eager })
     }
 }
 
@@ -120,8 +113,8 @@ pub(crate) struct BarrierRound {
     pub outcome: BarrierOutcome,
     /// The least interval between barriers that the leader asks for.
     pub leader_interval_us: u32,
-    /// Of all barriers of the session.
-    pub min_round_trip: Duration,
+    /// Applies to the next barriers.
+    pub is_eager: bool,
 }
 
 #[derive(Clone)]
@@ -303,7 +296,7 @@ impl SessionManager {
             leader_address: channel.get_address().to_owned(),
             channel_factory: self.discovery.channel_factory.clone(),
             barrier_senders,
-            min_round_trip: Mutex::default(),
+            round_trips: Mutex::default(),
             connection,
             applied_event_count,
             change_count,

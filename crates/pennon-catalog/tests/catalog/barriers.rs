@@ -84,7 +84,7 @@ impl Connector for DelayingConnector {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn catalog_behind_a_slow_network_is_distant() {
+async fn catalog_behind_a_slow_network_is_eager() {
     let cluster = Cluster::start(3).await;
     let (config, connector) = (cluster.build_client_config(), Arc::new(DelayingConnector));
     let client = CatalogClient::start_with_environment(
@@ -94,9 +94,9 @@ async fn catalog_behind_a_slow_network_is_distant() {
         cluster.build_clock(),
     );
     let client = client.unwrap();
-    assert!(!client.is_catalog_distant());
+    assert!(!client.has_eager_barriers());
     for _ in 0..10 {
         wait_until("a read barrier", async || client.pass_read_barrier().await.is_ok()).await;
-        assert!(client.is_catalog_distant());
+        assert!(client.has_eager_barriers());
     }
 }

@@ -168,7 +168,7 @@ pub async fn pass_table_barrier(catalog: &CatalogClient, table_id: TableId) -> R
     }
     // Follow-up polls cost 3 to 4 µs a fetch, and save half a poll interval.
     let _expected_result =
-        (IS_DISK_BOUND.get() || catalog.is_catalog_distant()).then(expect_result);
+        (IS_DISK_BOUND.get() || catalog.has_eager_barriers()).then(expect_result);
     let result = share_next_round(catalog);
     catalog.wait_for_table(result.wait().await.as_ref().map_err(Clone::clone)?, table_id).await
 }
@@ -188,7 +188,7 @@ fn share_next_round(catalog: &CatalogClient) -> BarrierResult {
             let weight = match get_poll_interval() {
                 None => 1,
                 // Its round then starts at the end of each pass.
-                Some(_) if IS_ONLY_THREAD.get() && catalog.is_catalog_distant() => 0,
+                Some(_) if IS_ONLY_THREAD.get() && catalog.has_eager_barriers() => 0,
                 Some(_) => POLLED_READ_WEIGHT,
             };
             rounds.report_concurrent_callers(SHARING_REQUEST_COUNT.take().saturating_mul(weight));
