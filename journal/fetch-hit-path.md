@@ -234,3 +234,56 @@ So the goals of 0.9 times the bare server and of 1.4 times 37f4610 are missed, b
 Outside the RPC threads, `hubline.toml` spends 3.6 of 12.6 cores: commits 0.94, the catalog client 0.50, first touches of new cache segments 0.42, and 0.2 each in maintenance and four kinds of catalog
 thread. The commit threads' profile is flat. The only change there is that idle commit and load threads no longer wake every 100 ms, which was 0.5 wake-ups a millisecond for each kind on three nodes.
 The loss of 7% against 37f4610 is still not traced. CBOR takes about 1.5% of an RPC thread, and the Raft threads take 0.05 to 0.17 cores with few or no commits.
+
+## Where the time goes, beside the peers
+
+1e19ebe2 without link-time optimization, on 8 cores of a Xeon (Emerald Rapids) VM: `hubline.toml` with 300,000 rows in 600 tables, 45,000 fetches/s, 10,000 connections
+and three servers. The totals are scheduler times over 6 s, and the stages are 3 s of `perf` with kernel call chains. One run each, in microseconds a fetch.
+The limit is a C program that sends the same bytes on 2,000 connections, 16 replies in a row (15.6 to 21.5 in three runs), plus one read and a share of one poll.
+
+| Stage | Limit | Bare | Valkey | `get`, one at a time | `get`, pipelined, with 900 commits/s |
+|---|---|---|---|---|---|
+| Reading the rows: the user copy with its prefetches, and the kernel's copy | | 8.4 | 8.7 | 8.0 | 8.5 |
+| The TCP send, of which 2.7 zeroes new pages | | 5.7 | 7.6 | 7.8 | 6.4 |
+| The receiver's TCP, its acknowledgement and wake-ups, which loopback charges to the sender | | 4.6 | 6.1 | 7.9 | 5.2 |
+| `recv`, `epoll_wait`, sleeps and interrupts | | 3.1 | 3.7 | 3.0 | 1.4 |
+| The lookup | | | | 4.6 | 5.1 |
+| Transport, Tokio, decoding, the barrier's sender and the rest | | 5.7 | 7.9 | 9.6 | 9.0 |
+| **The threads that fetch** | **18 to 24** | **27.5** | **34.0** | **40.9** | **35.6** |
+| The voters' barrier threads | | | | 2.8 | 2.8 |
+| Raft threads, which mostly ping and send heartbeats | | | | 2.3 | 3.3 |
+| Commit and peer threads | | | | | 7.7 |
+| The catalog's other threads | | | | 0.8 | 4.1 |
+| The feed, maintenance, new cache segments and the rest | | | | 1.2 | 6.0 |
+| **The service** | | **27.5** | **34.0** | **48.0** | **59.5** |
+
+The bare server shares its process name with the generator, so its kernel rows are the difference from the generator's samples in the `get` run, and its user time is the remainder.
+
+0.9 times the bare server allows 30.6 µs. Pennon's kernel time and copy are 26.7, and the lookup, the barrier and Raft need 10 more even with a free transport. **So that goal
+cannot be reached by trimming the hit path**, and neither can 1.4 times 37f4610: no stage that Pennon controls exceeds 5 µs, and no symbol in the rest exceeds 0.2.
+
+Two clusters that run side by side on the same cores agree within 2%, where consecutive runs differ by 10% or more. These ran that way, at 30,000 fetches/s each, one pair unless stated:
+
+| Design | Result | Kept |
+|---|---|---|
+| Copying 128 bytes of each row in turn, with prefetches 512 bytes ahead | In C, 3.6 µs against 3.9, and 1.5 to 2.5 less with the send. In the node, 1.27 cores against 1.24 | No |
+| The binary's code and constants in huge pages, two pairs | RPC threads 2% less, the service 1% more | No |
+| Polls every 1.8 ms | The service 6% less, for 0.7 ms more at the pinned p99 and 1.5 ms at that of `latest` | No |
+| [A barrier after each pass of each thread](read-barrier.md#a-distant-catalog) | 10% more | Only for a distant catalog |
+| No `latest` fetch at all, as a bound | 16% less, or 12 µs | |
+| `vmsplice` with a pipe that holds the whole reply, in C | 37 and 42 µs against 19 and 24, and 10 more in the receiver | No |
+| `writev` after prefetching four lines of each page, in C | 1.3 and 1.6 µs less than the copy. It lost in the node on another CPU, and was not tried again | No |
+
+My wrong guess was that the flat rest is misses of the instruction TLB. It follows wake-ups instead: with one row of 200 bytes and a saturated thread, the same user code takes 5.3 µs
+with its lookup, and a voter that is woken for one ping takes 85. The only large lever is therefore fewer wake-ups, and each costs latency.
+
+A table that remembers each hot row's addresses as hints was not built. It adds loads, and overlapped loads already cost 25 to 55 ns each. One that replaces the lookup would be invalid after each commit to its table.
+
+Other sizes, saturated on 8 cores with two servers, 2 s each. `perf` ran for half of each `get` run. Microseconds a fetch:
+
+| Row | Rows | Bare | Valkey | `get` | Where `get` loses |
+|---|---|---|---|---|---|
+| 200 B | 1, eight in flight | 2.0 | 2.3 | 8.7 | 1.6 in the lookup, 3.7 in about a hundred small functions, 2.6 in the kernel |
+| 200 B | 1,000 | 435 | 1,372 | 526 | |
+| 4 KB | 1,000 | 1,873 | 3,030 | 4,167 | A third is the copy into a buffer of 4 MB, which leaves L2 before it is sent |
+| 50 KB | 10 | 179 | 187 | 238 | |

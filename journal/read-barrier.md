@@ -189,3 +189,50 @@ counts: 18 µs for each request on each of up to four threads. `catalog_benchmar
 
 **The goal of 3 ms is missed.** The tail is not traced. All feeds share the benchmark's one runtime, whose timer adds up to 2 ms, and the host delayed another generator by 18 ms
 in the same minute. 100 cache nodes as processes were not run.
+
+## A distant catalog
+
+On separate machines with a round trip of 2 to 3 ms, the p99 of `latest` was 7 ms above the pinned one. A busy node added up to 1.8 ms of spacing and up to 1 ms until its next poll, and
+waited for the slower of two voters on hosts that stole CPU time.
+
+I first let each RPC thread send its own round at the end of each pass, with no spacing, and look for the result every 0.3 ms. Side by side with 1e19ebe2 on loopback, at 30,000 fetches/s on
+three nodes and 8 cores, one pair each. Both clusters waited for cores, so the latencies are high.
+
+| Polls | The service's cores, old and new | p99 of `latest` (ms) | Pinned p99 (ms) |
+|---|---|---|---|
+| 1 ms | 1.92, 2.12 | 7.7, 6.0 | 4.4, 4.1 |
+| 2 ms | 1.80, 1.81 | 10.7, 9.5 | 6.1, 6.2 |
+| 1.5 ms, without and with looking every 0.3 ms | 1.81, 1.92 | p50 of all fetches 3.4, 3.0 | |
+
+So latency and CPU time trade against each other, at about 230 µs a round, and several threads would multiply the rounds. Longer polls hide the cost only by slowing pinned fetches.
+With a near catalog the p99 is half of its limit, and the spacing stays. Barriers are *eager* only if the session's fastest one took 1 ms or more. A minimum cannot rise with load, so overload does not
+switch to the costlier mode.
+
+Overlapping rounds now ask the follower with the fewest unanswered requests. A later round releases earlier callers, so this hedges with no additional packet. A lane may have 32 rounds in flight, not 8.
+
+A relay in each node delayed its traffic with the voters by 1.2 ms each way, which gave a round trip of about 2.7 ms. Three nodes on 8 cores, 300 commits/s, 5 s, one run each:
+
+| Load | p99 of `latest` minus the pinned p99 (ms), old | New | The service's cores with the relay, old | New |
+|---|---|---|---|---|
+| 24,000 fetches/s | 6.1 | 5.1, and 4.5 in a second run | 2.48 | 2.82 |
+| The same, with each voter silent for 6 ms in every 200 | 8.4 | 7.0 | 2.32 | 2.74 |
+| 66,000 fetches/s, with threads that waited for cores | 8.5 | 7.0 | 3.11 | 3.39 |
+
+In the second run the barrier's stage took 3.4 ms on average, and under 5 ms for 98.9% of the fetches. **The goal of one round trip and 1 ms is missed at the p99.** The relay's own threads waited for cores, and the
+generator reads replies only every 1.2 ms. The changes were not measured apart.
+
+Where a packet costs the leader 45 µs, as it did through tunnels, eager barriers from 15 nodes would take two cores. The leader's target rate cannot see that cost, so a node stops being eager for 20 s when
+64 rounds in a row are delayed. Only a unit test covers that.
+
+| Not built | Reason |
+|---|---|
+| Two polls of the feed in flight | An event can wait a round trip for the next poll. But commits raised the share of barriers over 5 ms only from 0.65% to 1.06%. It will matter when entries are less than a round trip apart |
+| Barriers from followers alone while the leader is late | They cannot release a table with an entry in flight, and the hottest tables have over 1% of the fetches. A late leader therefore still delays every `latest` fetch |
+
+## The tail with many feeds
+
+Most of the 10 to 12 ms was the benchmark's: one shared runtime, Tokio's timer, and a wait for the whole feed where a fetch waits for one table. With an event loop for each group of nodes and a timerfd, the
+unchanged voters gave a p99 of 3.4 ms for 100 feeds, and 3 and 15 ms in two windows for 300 (30,000 barriers/s on 8 shared cores).
+
+The profile also showed a scan of all sessions for each commit whose holder has no subscription: about 6 µs of the applier for each commit with 100 feeds, under the lock that barriers took. Sessions are now
+indexed by node, and a barrier takes only its own session's lock. The scan is gone from the profile. Its gain in latency was not measured by itself.
