@@ -326,9 +326,7 @@ impl Controller {
                 let report = reports.get(&info.id);
                 let silence = report.map_or(self.started_at, |report| report.received_at).elapsed();
                 let state = match metadata.unreachable_nodes.contains(&info.id) {
-                    true if info.is_draining
-                        || silence.as_secs() >= context.config.replication_delay_s =>
-                    {
+                    true if silence.as_secs() >= context.config.replication_delay_s => {
                         NodeState::Lost
                     }
                     true => NodeState::Unreachable,
@@ -358,7 +356,12 @@ impl Controller {
                         .collect(),
                 }
             };
-            let nodes: Vec<_> = metadata.cache_nodes.values().map(build_node).collect();
+            // The planner takes every shard off a node that it does not know.
+            let is_planned = |info: &&CacheNodeInfo| {
+                !(info.is_draining && metadata.unreachable_nodes.contains(&info.id))
+            };
+            let nodes: Vec<_> =
+                metadata.cache_nodes.values().filter(is_planned).map(build_node).collect();
             let is_rebalancing = is_periodic && !self.is_collecting_load();
             let sample_rows = |table: &TableInput| {
                 let head = state.tables[&table.id].history.get_head();

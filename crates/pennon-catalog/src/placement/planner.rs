@@ -70,6 +70,7 @@ pub(super) enum NodeState {
     Draining,
     /// Expected to return, so it still counts as a copy.
     Unreachable,
+    /// Its copies are replaced, but each stays listed until that has happened.
     Lost,
 }
 
@@ -133,6 +134,9 @@ struct Shard {
     ongoing_load: f64,
     weight: f64,
     replicas: Vec<usize>,
+    /// A replica on a lost node. Without its listing, a node that returns would delete the shard's
+    /// only other copy.
+    lost_replica: Option<usize>,
     warming: Vec<usize>,
     /// The replicas that finished warming in this step.
     promoted: Vec<usize>,
@@ -185,6 +189,8 @@ struct Planner<'a> {
     /// The nodes that should hold copies: the serving and the unreachable ones.
     members: Vec<usize>,
     has_disk_tier: bool,
+    /// A lost copy may return, so no other copy is dropped to make room for its replacement.
+    has_lost_copy: bool,
     /// Of all nodes.
     unplanned_bytes: f64,
     unplanned_load: f64,
@@ -228,9 +234,12 @@ pub(super) fn plan_placements(
             shards.push(planner.read_shard(table, range, has_siblings, &node_indexes, departures));
         }
     }
+    planner.has_lost_copy = shards.iter().any(|shard| shard.lost_replica.is_some());
     planner.choose_copy_counts(&mut shards, is_rebalancing);
     planner.plan_existing_copies(&mut shards);
-    planner.measure_displaceable_bytes(&shards);
+    if !planner.has_lost_copy {
+        planner.measure_displaceable_bytes(&shards);
+    }
     for shard in &mut shards {
         planner.add_copies(shard, is_rebalancing);
     }
@@ -277,6 +286,7 @@ impl<'a> Planner<'a> {
             accounts: nodes.iter().map(build_account).collect(),
             members: (0..nodes.len()).filter(is_member).collect(),
             has_disk_tier: nodes.iter().any(|node| node.has_disk_tier),
+            has_lost_copy: false,
             unplanned_bytes: nodes.iter().map(|it| it.unplanned_tables.first_copy_bytes).sum(),
             unplanned_load: nodes.iter().map(|it| it.unplanned_tables.load).sum(),
             mean_load: MIN_FETCHES_PER_S,
@@ -329,7 +339,11 @@ impl<'a> Planner<'a> {
         };
         let replicas: Vec<_> =
             placement.get_replicas(source_index).iter().filter_map(find_node).collect();
+        let listed_nodes = placement.get_replicas(source_index).iter();
+        let lost_replica = (listed_nodes.filter_map(|id| node_indexes.get(id).copied()))
+            .find(|node| self.nodes[*node].state == NodeState::Lost);
         let mut shard = Shard {
+            lost_replica,
             table_id: table.id,
             first_row_id: range.first_row_id,
             has_siblings,
@@ -400,10 +414,12 @@ impl<'a> Planner<'a> {
                 candidates.push((is_needed_for_load, load / shard.bytes, index, exists));
             }
         }
+        let has_lost_copy = self.has_lost_copy;
         // Among tables with no fetches, as during a bulk load, a small one is easier to add again.
         candidates.sort_by(|left, right| {
             let compare_bytes = || shards[right.2].bytes.total_cmp(&shards[left.2].bytes);
-            let order = right.0.cmp(&left.0).then(right.1.total_cmp(&left.1));
+            let order = (right.0, right.3 && has_lost_copy).cmp(&(left.0, left.3 && has_lost_copy));
+            let order = order.then(right.1.total_cmp(&left.1));
             order.then(right.3.cmp(&left.3)).then_with(compare_bytes)
         });
         let mut hot_bytes = 0.0;
@@ -434,10 +450,14 @@ impl<'a> Planner<'a> {
             while is_reachable && shard.planned.len() > shard.desired_count {
                 let rank = |node: usize| {
                     let is_old = !shard.warming.contains(&node) && !shard.promoted.contains(&node);
+                    // A lost node has returned before its replacement was warm.
+                    let is_unfinished =
+                        shard.warming.contains(&node) && !self.nodes[node].has_restarted;
                     // After a bulk load that overfilled the caches, only the primary's copy is whole.
                     let is_second = shard.replicas.first() != Some(&node);
                     (
                         self.count_zone_peers(&shard.planned, node),
+                        is_unfinished,
                         is_old,
                         is_second,
                         self.get_cost(node),
@@ -695,6 +715,7 @@ impl<'a> Planner<'a> {
             departures.extend(
                 departing_nodes.map(|node| (table_id, shard.first_row_id, self.nodes[*node].id)),
             );
+            shard.replicas.extend(shard.lost_replica.filter(|_| shard.replicas.len() < 2));
             placement.split_row_ids.extend((shard_index > 0).then_some(shard.first_row_id));
             placement.shards.push(shard.replicas.iter().map(|node| self.nodes[*node].id).collect());
             placement

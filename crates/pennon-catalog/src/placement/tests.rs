@@ -391,8 +391,11 @@ fn unreachable_node_is_replaced_only_once_it_is_lost_and_only_within_the_budget(
 
     model.nodes[0].state = NodeState::Lost;
     assert!(model.converge() > 0);
-    assert_eq!(model.measure_nodes()[0], (0.0, 0.0));
     model.assert_within_capacity();
+    // It stays listed only as the second copy of the shards that found no room.
+    for replicas in model.tables.iter().flat_map(|table| &table.placement.shards) {
+        assert!(!replicas.contains(&NodeId(0)) || matches!(replicas[..], [_, NodeId(0)]));
+    }
 }
 
 #[test]

@@ -7,8 +7,8 @@ use pennon_index::RowIndex;
 
 use super::{SharedRowIndex, Table, TableRegistry};
 
-/// A table is measured once its rows or its files could take this share of the cache, as a divisor.
-const MIN_CAPACITY_DIVISOR: u64 = 256;
+/// A table is measured once its rows or its files could take this much. The limit does not follow the
+/// cache's size, since thousands of tables that each take little of it can together overfill it.
 const MIN_MEASURED_BYTES: u64 = 1 << 20;
 /// The bytes that the cache takes for a row of two integers and its key.
 const NARROW_ROW_BYTES: u64 = 40;
@@ -51,18 +51,12 @@ impl TableRegistry {
             return;
         }
         let head = table.get_head();
-        let get_capacity_bytes = || {
-            let statistics = self.pages.cache.get_statistics();
-            statistics.disk_capacity_bytes.max(statistics.memory_capacity_bytes)
-        };
         let fragments = head.fragments.values().map(|state| &state.fragment);
         let (file_bytes, row_count) = fragments.fold((0, 0), |(size_bytes, row_count), it| {
             (size_bytes + it.get_size_bytes(), row_count + u64::from(it.physical_row_count))
         });
         let size_bytes = file_bytes.max(row_count * NARROW_ROW_BYTES);
-        if size_bytes <= MIN_MEASURED_BYTES
-            || size_bytes <= get_capacity_bytes() / MIN_CAPACITY_DIVISOR
-        {
+        if size_bytes <= MIN_MEASURED_BYTES {
             *table.page_ratios.lock() = MeasuredRatios { inputs, ..Default::default() };
             return;
         }

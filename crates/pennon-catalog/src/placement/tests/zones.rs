@@ -76,6 +76,32 @@ fn lost_zone_leaves_two_copies_in_the_last_zone_until_it_returns() {
     set_state(&mut model, NodeState::Lost);
     model.converge();
     assert!(model.count_copies().iter().all(|count| *count == 2));
+    assert_eq!(model.measure_nodes()[0], (0.0, 0.0));
     set_state(&mut model, NodeState::Serving);
     model.converge_in_zones(2);
+}
+
+#[test]
+fn lost_zone_that_returns_keeps_the_copies_that_were_not_replaced() {
+    let mut model = Model::new(15, 2.8, 2400, 20_000.0);
+    model.assign_zones(3);
+    model.converge();
+    let set_state = |model: &mut Model, state| {
+        model.nodes.iter_mut().filter(|it| it.zone_number == 0).for_each(|it| it.state = state)
+    };
+    set_state(&mut model, NodeState::Lost);
+    model.run_step();
+    assert!(model.tables.iter().any(|table| !table.placement.warming_nodes.is_empty()));
+    model.nodes.iter_mut().for_each(|node| node.warmed_shards.clear());
+    let lost_usage = model.measure_nodes()[0].0;
+    assert!(lost_usage > 0.5, "{lost_usage}");
+
+    set_state(&mut model, NodeState::Serving);
+    model.run_step();
+    // The copies that hot shards need for their load may have displaced a few.
+    let single_count = model.count_copies().iter().filter(|count| **count < 2).count();
+    assert!(single_count < 2400 / 20, "{single_count}");
+    assert!(model.measure_nodes()[0].0 >= lost_usage * 0.9);
+    model.converge();
+    assert_eq!((model.count_violations(3), model.count_copies().into_iter().min()), (0, Some(2)));
 }

@@ -174,7 +174,9 @@ impl UsageMeter {
         let (capacity_bytes, live_bytes) = placer.measure_cache();
         placer.cluster.catalog.report_load(LoadReport {
             capacity_bytes,
-            live_bytes,
+            // A starting node has not listed its tables yet. The planner would take their pages on its
+            // disk for an overhead, and drop second copies to make room.
+            live_bytes: if *placer.is_warm.borrow() { live_bytes } else { 0 },
             has_disk_tier: placer.pages.cache.get_statistics().disk_capacity_bytes > 0,
             tables: self.table_loads.clone(),
             warmed_shards,
