@@ -68,7 +68,11 @@ pub async fn coordinate_run(
     let credentials =
         deployment.get_endpoint().map_or(&arguments.remote.credentials, |it| &it.credentials);
     let (workload, is_closed_loop) = (&generator.workload, arguments.closed_loop_writers);
-    let thread_count = sizing::count_writer_threads(workload, is_closed_loop, get_core_count());
+    // With remote workers the machine is the coordinator's own, and a commit costs it more.
+    let thread_count = match arguments.remote.listen {
+        Some(_) => get_core_count().div_ceil(2),
+        None => sizing::count_writer_threads(workload, is_closed_loop, get_core_count()),
+    };
     let commit_runtime = CommitRuntime::start(thread_count)?;
     let workers = Workers::start(topology.worker_count, arguments.remote.listen, credentials);
     let workers = commit_runtime.run_in_context(workers).await?;
