@@ -31,6 +31,9 @@ use super::{
 
 /// A connection is closed when calls have timed out for this long with no progress in between.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A socket that has failed is released at a random time within this. A node that dies ends all its
+/// connections at once, and releasing 750 sockets would stall the calls to other nodes for 25 ms.
+const MAX_RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 /// Clones share the connection, which closes when they and all pending replies are dropped.
 pub struct Connection(Arc<Shared>);
@@ -104,8 +107,11 @@ impl Connection {
         });
         let mut driver = Driver { shared: shared.clone(), reader: FrameReader::default() };
         tokio::spawn(async move {
-            if let Err(cause) = poll_fn(|context| driver.poll_stream(context)).await {
-                driver.shared.close(&cause.to_string());
+            let Err(cause) = poll_fn(|context| driver.poll_stream(context)).await else { return };
+            let _stream = driver.shared.close(&cause.to_string());
+            drop(driver);
+            if cause.kind() != io::ErrorKind::Other {
+                tokio::time::sleep(MAX_RELEASE_DELAY.mul_f64(rand::random())).await;
             }
         });
         Ok(Self(shared))
@@ -220,9 +226,10 @@ impl Shared {
         self.batched_request_count.store(state.send_queue.get_message_count(), Ordering::Relaxed);
     }
 
-    fn close(&self, cause: &str) {
+    /// The first call returns the stream.
+    fn close(&self, cause: &str) -> Option<BoxStream> {
         self.is_closed.store(true, Ordering::Relaxed);
-        let Some(state) = self.state.lock().take() else { return };
+        let state = self.state.lock().take()?;
         self.batched_request_count.store(0, Ordering::Relaxed);
         for sender in state.reply_senders.into_values() {
             let _ = sender.send(Err(error!(OutcomeUnknown, "the connection was closed: {cause}")));
@@ -230,6 +237,7 @@ impl Shared {
         if let Some(waker) = state.driver_waker {
             waker.wake();
         }
+        Some(state.stream)
     }
 }
 
@@ -272,7 +280,10 @@ impl Driver {
             self.shared.publish_batch_size(state);
             let awaited_count = state.reply_senders.len();
             if !ready!(self.reader.poll_fill(context, &mut state.stream, awaited_count))? {
-                return Poll::Ready(Err(io::Error::other("the remote side closed it")));
+                return Poll::Ready(Err(io::Error::new(
+                    io::ErrorKind::UnexpectedEof,
+                    "the remote side closed it",
+                )));
             }
             state.stalled_since = None;
             while let Some(message) = self.reader.parse_message(|_| Ok(None))? {

@@ -414,7 +414,8 @@ impl Traffic {
             {
                 let time_s = timing.scheduled_s - self.generator.workload.warmup_s;
                 let (node_id, is_miss, is_pinned) = (rows.node_id, rows.is_miss(), pin.is_some());
-                tracing::debug!(time_s, latency_ms, table, %node_id, is_miss, is_pinned, "late fetch");
+                let start_delay_ms = (min_sent_s - timing.scheduled_s) * 1e3;
+                tracing::debug!(time_s, latency_ms, table, %node_id, is_miss, is_pinned, start_delay_ms, "late fetch");
             }
             let latencies = match &answer {
                 Answer::Pennon(rows) if rows.is_miss() => {
