@@ -44,6 +44,8 @@ const MAX_REFRESH_DELAY: Duration = Duration::from_secs(2);
 const MAX_OUTDATED_REQUEST_COUNT: u64 = 256;
 /// The placements of up to this many tables are cheaper to fetch than the list of moved tables.
 const MAX_DIRECT_TABLE_COUNT: usize = 32;
+/// The placements of one request. Applying 100,000 at once would stall the client's other requests.
+const REFRESH_BATCH_SIZE: usize = 1024;
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 /// The reply to a write has no placement epoch, so a writer refreshes a map of this age.
 const MAX_MAP_AGE: Duration = Duration::from_secs(1);
@@ -336,24 +338,45 @@ impl Router {
             }
             (table_ids, epoch) = (changes.moved_table_ids, Some(changes.placement_epoch));
         }
-        let moved_tables = self.find_table_entries(table_ids.as_deref());
-        let map =
-            self.fetch_map(moved_tables.keys().copied().collect(), None, REFRESH_TIMEOUT).await?;
-        // The node that answered may not have seen the changes yet.
-        if map.placement_epoch < epoch.unwrap_or(known_epoch + 1) {
-            return Ok(());
-        }
-        self.install_nodes(&map.cache_nodes);
-        self.placement_epoch.store(epoch.unwrap_or(map.placement_epoch), Relaxed);
-        let mut placements: HashMap<_, _> = map.placements.into_iter().collect();
-        // A table that was opened during the request has no entry in `map`, and is looked up again.
-        for (table_id, table) in self.find_table_entries(table_ids.as_deref()) {
-            match placements.remove(&table_id) {
-                None if moved_tables.contains_key(&table_id) => {}
-                placement => table.placement.store(placement.map(|it| self.intern_placement(it))),
+        let (mut remaining_ids, mut refreshed_ids) =
+            (self.list_open_ids(table_ids.as_deref()), HashSet::new());
+        loop {
+            let batch_ids =
+                remaining_ids.split_off(remaining_ids.len().saturating_sub(REFRESH_BATCH_SIZE));
+            let tables = self.find_table_entries(Some(&batch_ids));
+            let mut map = self.fetch_map(batch_ids, None, REFRESH_TIMEOUT).await?;
+            // The node that answered may not have seen the changes yet.
+            if map.placement_epoch < epoch.unwrap_or(known_epoch + 1) {
+                return Ok(());
+            }
+            let min_epoch = *epoch.get_or_insert(map.placement_epoch);
+            self.install_nodes(&map.cache_nodes);
+            for (table_id, placement) in map.placements.drain(..) {
+                let Some(table) = tables.get(&table_id) else { continue };
+                table.placement.store(Some(self.intern_placement(placement)));
+            }
+            refreshed_ids.extend(tables.into_keys());
+            if remaining_ids.is_empty() {
+                self.placement_epoch.store(min_epoch, Relaxed);
+                break;
             }
         }
+        // A table that was opened during the requests is looked up again.
+        let mut new_ids = self.list_open_ids(table_ids.as_deref());
+        new_ids.retain(|table_id| !refreshed_ids.contains(table_id));
+        self.find_table_entries(Some(&new_ids)).values().for_each(|it| it.placement.store(None));
         Ok(())
+    }
+
+    /// The ids that may have a handle: all of them, or those of `table_ids`.
+    fn list_open_ids(&self, table_ids: Option<&[TableId]>) -> Vec<TableId> {
+        let tables = self.tables.lock();
+        match table_ids {
+            Some(table_ids) => {
+                table_ids.iter().copied().filter(|id| tables.contains_key(id)).collect()
+            }
+            None => tables.keys().copied().collect(),
+        }
     }
 
     /// The tables with a handle: all of them, or those of `table_ids`.
