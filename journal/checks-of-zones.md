@@ -21,11 +21,13 @@ window. With session consistency as a control, it reported a stale read. These r
 that got no deltas. 4bdc4443 fixes it. Over a dozen attempts, each resuming a node with hundreds of idle tables as its new session installed
 them, did not reproduce it, so it has no case.
 
+**A forwarded log could disagree with a committed entry.** With five voters, a heartbeat of a later leader can commit an older entry on a voter that has no entry of that leader.
+openraft takes every index up to the commit for a match, so it would keep that entry and append the rest of a conflicting log after it. No commit is lost, since a majority has
+the later leader's entry, but two logs would end alike and differ before. The voter now refuses such a request. This was found by reading, and only the comparison has a test.
+
 **Leads that were not run.**
 
 - Reads from followers across `force-admit` and `restore`.
-- `prepare_forwarded_append` accepts a log whose last leader is no earlier than the receiver's. A receiver may have learned from a later
-  leader that an older entry is committed, without having an entry of that leader. A conflicting forwarded entry could then replace it.
 - The placeholder vote hides the real candidate of its term from the restart rule's check for a leader under a joint membership.
 - A shutdown record that is written during a joint membership, or replayed with 5 voters across a change of voters.
 - Polling RPC threads, which need 256 connections, and sharded tables under feed lag.

@@ -27,7 +27,7 @@ The changes of the middle column were not measured one by one. The first two col
 | Subscribe to all, and build indexes on demand | Not built. It keeps the histories, and a new leader would renew a million subscriptions |
 | **Close them, and keep only the keys of their pages** | Chosen. The jobs visit open tables as before, and those are the ones in use |
 
-The cost is that a closed table needs the leader to open, also for a pinned version. So a node closes nothing up to 4,096 tables,
+A closed table needs the leader to open, though [not for a pinned version](pinned-fetches-without-a-leader.md#closed-tables). So a node closes nothing up to 4,096 tables,
 and never a table whose index would take long to build.
 
 A second copy does not open for a commit. The leader sends it the table's id, and it reads the head in a batch and copies what the fill did not

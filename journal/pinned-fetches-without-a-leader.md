@@ -17,6 +17,26 @@ The leader sent the acknowledgement and the feed at the same time, so it could f
 It adds up to two round trips to a commit. The wait ends after 10 ms, and a node that has missed that limit is not waited for until it polls again.
 So it is no promise: such a node's fetches wait, as do those that pin a version which a `latest` read has seen in the instant before the failure.
 
+## Closed tables
+
+A node with over 4,096 tables closes the idle small ones, and a pinned fetch of one needed a voter. That broke the fifth promise for most tables of such a node.
+
+| Option | Result |
+|---|---|
+| Keep every table subscribed, without an index | Not built. A new leader would renew 200,000 subscriptions under its state's lock before the first barrier |
+| Write each head to the disk tier | Not built. It could be evicted, it would outlive a recovery, and a commit would have to rewrite it |
+| Keep the head that the last check read | Not built. It lags by 2 s, and clients pin the version that was just acknowledged |
+| **Keep an encoded history, to which the feed appends** | Chosen. The hint that a table has changed now carries the delta, and the acknowledgement waits for the holders as it does for subscribers |
+
+It takes about 390 bytes for a table with one fragment, since the schema is shared. A history is tagged with its recovery epoch, and a subscription from one is
+registered under the lock that the search for lost commits takes. That subscription needs no query, so a `latest` fetch of a closed table takes one round trip in place of three.
+
+- **A paused node came back with stale copies.** It had missed the hints and the fills, and its sweep checks 256 tables a second. In a run with 20,000 tables, the next zone loss
+  had 3 to 8 late pinned fetches in each of the next 5 s, and those of the first second that were traced had read the store. With one query for the changed tables after each new session, the slowest pinned fetch took 36 ms in place of 140.
+- **`latest` fetches that wait for an election held the permits** that pinned ones need. Beyond half of them they now wait before they take one.
+
+A delta of 16 KiB or more is not sent, so its version needs a voter until the next check, up to 2 s later.
+
 ## Other tables and versions
 
 The node asks the leader, and after 2 ms tests it with a barrier. If that does not pass in 3 ms, it asks the followers for the version's state. A fixed delay

@@ -1,0 +1,30 @@
+# The second in which a zone dies
+
+**Problem.** `zone-loss.toml` failed three of three runs: 3 to 23% of the pinned fetches were late in the second of `kill_zone`, and none in that of `pause_zone`.
+So the cause was something that only a death does. `PENNON_BENCH_LOG` gives each late fetch's start and end.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The bench deleted the dead nodes' files on the survivors' disk | On ext4 with `discard`, unlinking 2.5 GB delayed every direct 8 KiB read by 14 to 28 ms for 0.4 s | The directory is deleted at once, and the blocks are freed 2 MiB at a time. That left 26, 23 and 20 late pinned fetches of 1,750, where 17 are allowed |
+| A client released all sockets of the dead nodes at once | Those fetches began 50 to 65 ms after the kill, when the kernel closed the dead processes' sockets, and ended together on all four nodes. A run on tmpfs had the same stall. In isolation, closing 750 such sockets takes 9 to 15 ms, and reading their end 2 | A failed connection is closed for its callers at once, and its socket is released at a random time within 1 s |
+
+The first is a change of the load generator: a real zone's disks are not the survivors'. A generator that deletes gigabytes at once on a shared disk will still degrade that second.
+
+**Wrong guesses.** The dying processes keep their sockets open for 50 ms while their memory is freed, but hedges cover that as they do a pause.
+A run with 400,000 rows passed, because its files and its stall were smaller.
+
+## Restarts
+
+A starting node listened for about 300 ms before it had joined, which takes four store requests, and writes waited for that. It now refuses RPC handshakes until then.
+The commit p99 of each 13 s of `rolling-restart.toml` was 112 to 119 ms during the restarts, in one run. It had been 370 to 470 ms in the second of each restart, so the two figures have different windows.
+
+## A zone with delay or loss
+
+`benchmarks/impaired_zone.py` on 8 reserved cores had no degraded second in one run each of 20 ms and of 2% loss, with and without the leader in that zone.
+Nothing was changed for it: the earlier 3 seconds came from a saturated machine and a build at optimization level 1.
+
+## Transfers on noisy machines
+
+On separate machines the leader gave way five times in three minutes with no fault. The guess was that all voters were equally noisy. Their samples showed episodes in which one voter lost
+40 to 50% of its cores to the host, and the last two transfers each left that voter. Two earlier ones, as the load began, gained nothing. No backoff was added.
+A transfer there takes 25 to 60 ms, and a cache node needs about five more round trips until its first barrier. Sending the renewal of its subscriptions with the opening of the session would save one.
