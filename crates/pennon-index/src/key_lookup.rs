@@ -96,6 +96,12 @@ impl KeyLookup {
         self.is_pending.contains(&true)
     }
 
+    /// The runs that a probe at `version` reads for the first key, whichever of them has it.
+    pub fn count_uncovered_runs(&self, runs: &PagedRuns, version: Version) -> usize {
+        let indexes = self.digests.first().map(|it| runs.plan.get_uncovered_runs(it.get_slice()));
+        indexes.into_iter().flatten().filter(|it| version < runs.ranges[**it as usize].1).count()
+    }
+
     /// `runs` must be of the revision at which `continue_lookup` asked for a probe, and `version`
     /// the one that it was given. A later round may have a later version, but no earlier one.
     pub async fn probe_runs(

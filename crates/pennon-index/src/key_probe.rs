@@ -100,6 +100,22 @@ impl ProbePlan {
         run_count * (size_of::<KeyRun>() + size_of::<Option<u32>>())
     }
 
+    /// The runs that hold the keys of `slice`.
+    fn get_run_set(&self, slice: KeySlice) -> &RunSet {
+        match &self.0 {
+            PlanLayout::Whole(set) => set,
+            PlanLayout::Sliced { runs, directories, sets } => {
+                let list_runs = || runs.iter().map(|run| run.select_slice(slice)).collect();
+                sets[slice.get_index()].get_or_init(|| RunSet::new(list_runs(), directories))
+            }
+        }
+    }
+
+    /// The indexes of the runs that a probe for a key of `slice` reads, since no directory covers them.
+    pub(crate) fn get_uncovered_runs(&self, slice: KeySlice) -> &[u32] {
+        &self.get_run_set(slice).uncovered_run_indexes
+    }
+
     /// See [`RunSet::probe_keys`].
     pub(crate) async fn probe_keys(
         &self,
@@ -110,21 +126,15 @@ impl ProbePlan {
         loads_runs: bool,
         hits: &mut Vec<KeyHit>,
     ) -> Result<bool> {
-        let (runs, directories, sets) = match &self.0 {
-            PlanLayout::Whole(set) => {
-                return set.probe_keys(reader, digests, keys, is_needed, loads_runs, hits).await;
-            }
-            PlanLayout::Sliced { runs, directories, sets } => (runs, directories, sets),
-        };
+        if let Some(set) = self.get_whole_runs() {
+            return set.probe_keys(reader, digests, keys, is_needed, loads_runs, hits).await;
+        }
         let get_slice = |key: &ProbeKey| KeySlice::from_hash(key.hash);
         let groups: Vec<_> =
             keys.chunk_by(|left, right| get_slice(left) == get_slice(right)).collect();
         let probe_slice = |group_index: usize| {
             let (keys, is_needed) = (groups[group_index], &is_needed);
-            let slice = get_slice(&keys[0]);
-            let set = sets[slice.get_index()].get_or_init(|| {
-                RunSet::new(runs.iter().map(|run| run.select_slice(slice)).collect(), directories)
-            });
+            let set = self.get_run_set(get_slice(&keys[0]));
             async move {
                 let mut hits = Vec::new();
                 let probe = set.probe_keys(reader, digests, keys, is_needed, loads_runs, &mut hits);

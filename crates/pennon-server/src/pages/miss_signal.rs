@@ -21,6 +21,11 @@ pub fn signal_miss(kind: MissKind) {
     MISS.try_with(|miss| miss.set(miss.get().max(Some(kind)))).ok();
 }
 
+/// Whether the caller runs in [`watch_for_miss`], and so is no commit or job.
+pub fn is_fetch() -> bool {
+    MISS.try_with(|_| ()).is_ok()
+}
+
 /// Runs `future`, and calls `on_miss` when it first signals each greater kind of miss. An error
 /// cancels `future`.
 pub async fn watch_for_miss<T>(

@@ -45,7 +45,7 @@ pub use self::{
     fill::RowFill,
     key_pages::{KeyEntries, MIN_CACHED_RUN_ROW_COUNT, MIN_COLUMN_READ_BYTES, convert_to_extent},
     key_slices::MIN_SLICED_ROW_COUNT,
-    miss_signal::{MissKind, signal_miss, watch_for_miss},
+    miss_signal::{MissKind, is_fetch, signal_miss, watch_for_miss},
     partial_extents::{ExtentShards, select_admission},
     row_buffer::RowBuffer,
     row_extent::{RowExtent, UNCOMMITTED_ROW, estimate_row_bytes},

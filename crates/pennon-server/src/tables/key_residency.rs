@@ -31,6 +31,7 @@ const RATE_WEIGHT: f64 = 0.05;
 const IDLE_TIME: Duration = Duration::from_secs(120);
 /// After a failure, no maintenance of that table is scheduled for this long.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+const MAX_WIDE_PROBE_COUNT: usize = 4;
 const LOAD_STEP_KEY_COUNT: usize = 256;
 const RUN_LOAD_CONCURRENCY: usize = 32;
 
@@ -41,6 +42,8 @@ pub(super) struct TableKeys {
     pub is_used: AtomicBool,
     /// Whether a lookup has probed runs since the last check.
     pub was_probed: AtomicBool,
+    /// For the fetches that probe many runs.
+    pub wide_probe_permits: tokio::sync::Semaphore,
     /// Asks the next maintenance to page the keys. It is set until they are freed.
     is_evicted: AtomicBool,
     /// The size that the budget has granted to the keys, until they are loaded.
@@ -80,6 +83,7 @@ impl Default for TableKeys {
             directories: KeyDirectories::default(),
             is_used: false.into(),
             was_probed: false.into(),
+            wide_probe_permits: tokio::sync::Semaphore::new(MAX_WIDE_PROBE_COUNT),
             is_evicted: false.into(),
             reserved_bytes: 0.into(),
             is_scheduled: false.into(),

@@ -19,13 +19,16 @@ use super::{
     SharedRowIndex, Table, TableRegistry, key_directories::CachedKeyPages,
     key_shards::ABSENT_ROW_ID, snapshots::Snapshot,
 };
-use crate::pages::{RowReference, RowSource, signal_miss};
+use crate::pages::{RowReference, RowSource, is_fetch, signal_miss};
 
 /// A lookup probes again if, during a probe, a commit or a compaction added a paged fragment.
 const MAX_PROBE_COUNT: usize = 64;
 /// The first lookup in a table of at most this many rows waits for its keys to be loaded, which
 /// takes no longer than building their runs.
 const MAX_AWAITED_ROW_COUNT: usize = 65_536;
+/// A fetch that must read more runs for each key, as before a directory is built, takes one of its
+/// table's few permits. Thousands of such probes would take the disk and the memory of other tables.
+const MAX_NARROW_RUN_COUNT: usize = 24;
 /// The digests of more keys are computed before the index is locked.
 const MAX_INLINE_KEY_COUNT: usize = 1024;
 const RESIDENT_LOOKUP_ROW_COUNT: usize = 8192;
@@ -255,6 +258,7 @@ impl TableRegistry {
         let _memory = (keys.len() > MAX_INLINE_KEY_COUNT)
             .then(|| self.runtime.memory.track(keys.len() * KeyLookup::BYTES_PER_KEY));
         let mut lookup = KeyLookup::new(keys.iter());
+        let mut wide_probe_permit = None;
         for probe_count in 0..MAX_PROBE_COUNT {
             let directories = table.keys.directories.get_list(&self.pages.cache, table_id).await;
             let slice = self.select_plan_slice(table);
@@ -293,6 +297,17 @@ impl TableRegistry {
                 index.set_paged_runs(directories, runs.clone());
                 runs
             });
+            if !is_fetch() || lookup.count_uncovered_runs(&runs, version) <= MAX_NARROW_RUN_COUNT {
+                wide_probe_permit = None;
+            } else if wide_probe_permit.is_none() {
+                let permits = &table.keys.wide_probe_permits;
+                if permits.available_permits() == 0 {
+                    signal_miss(crate::pages::MissKind::KeyIndex);
+                }
+                wide_probe_permit = permits.acquire().await.ok();
+                // A directory may have been built meanwhile.
+                continue;
+            }
             let reader = self.open_key_pages(table, &source, keys.len());
             lookup.probe_runs(&runs, version, &reader).await?;
         }

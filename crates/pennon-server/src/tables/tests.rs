@@ -218,6 +218,7 @@ async fn directory_of_an_active_table_outlasts_rows() {
         cache.insert_with_backpressure(key, extent.clone(), pennon_cache::Admission::Normal).await;
     }
     assert!(list[0].iter_extent_keys().all(|key| cache.contains(key)));
+    assert!(list[0].iter_run_keys().all(|key| cache.contains(key)));
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@
 //! After version 1, only archived versions are exported, so a table that is restored from the
 //! archive is never behind the bucket.
 //!
-//! A lease pins the version while it is written, and the catalog afterwards. Every copy and deletion
+//! A lease pins the version while its files are copied, and the catalog afterwards. Every copy and deletion
 //! file gets a new random name, so no delayed deletion can remove it. The catalog protects these
 //! objects before the manifest that names them is written. If two nodes export one version, the
 //! first manifest stays.

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use pennon_core::{
-    CommitRequest, ErrorKind, Result, TableId, TableInfo, TableState, Version, ensure, error,
-    manifest_fence::has_fence,
+    CommitRequest, Delta, ErrorKind, FileLocation, FragmentState, Result, TableId, TableInfo,
+    TableState, Version, ensure, error, manifest_fence::has_fence,
 };
 use pennon_lance::{
     build_empty_commit, build_registered_transaction_id, generate_placeholder_fence,
@@ -150,14 +150,22 @@ async fn export_first_version(
     table_id: TableId,
     is_retry: bool,
 ) -> Result<()> {
-    let mut export = TableExport::open(exporter, table_id, None, Priority::Demand).await?;
+    let (mut export, delta) = tokio::try_join!(
+        TableExport::open(exporter, table_id, None, Priority::Demand),
+        LazyDelta::open_in_catalog(&exporter.cluster.catalog, table_id, Version::FIRST),
+    )?;
     if export.status.exported_version.is_some() {
         return Ok(());
     }
     if is_retry {
         export.writer.directory.read_listing().await?;
     }
-    match export.export_version(Version::FIRST).await {
+    let result = match delta.find_loaded_delta().and_then(build_standalone_state) {
+        // The export reads no file, so it needs no lease.
+        Some(state) => export.write_export(state, delta).await,
+        None => export.export_version(Version::FIRST).await,
+    };
+    match result {
         // The table was declared. Only a listed placeholder is replaced.
         Err(error) if error.kind == ErrorKind::AlreadyExists => {
             export = TableExport::open(exporter, table_id, None, Priority::Demand).await?;
@@ -166,6 +174,17 @@ async fn export_first_version(
         }
         result => result,
     }
+}
+
+/// The state after a table's first `delta`, if plain Lance can read all its files as they are.
+fn build_standalone_state(delta: &Delta) -> Option<TableState> {
+    let mut state = TableState::new_uncommitted(delta.table_id);
+    state.apply_delta(delta).ok()?;
+    let is_standalone = |state: &FragmentState| {
+        state.deletions.is_none()
+            && state.fragment.files.iter().all(|file| file.location == FileLocation::Standalone)
+    };
+    state.fragments.values().all(is_standalone).then_some(state)
 }
 
 /// Commits a version after `head_version` that changes nothing. Its export will be the fence.
@@ -283,25 +302,28 @@ impl<'a> TableExport<'a> {
         let (catalog, table_id) = (&self.exporter.cluster.catalog, self.info.id);
         let kind = LeaseKind::Reader(version);
         let acquire = Command::AcquireLease { table_id, kind, duration_s: LEASE_DURATION_S };
-        let protect_objects = |object_keys| {
-            let deregistration_lease_id = None;
-            catalog.execute(Command::ProtectExportedObjects {
-                table_id,
-                version,
-                object_keys,
-                deregistration_lease_id,
-            })
-        };
         let lease_id = match catalog.execute(acquire.clone()).await {
             // With a short retention, only the export can still pin the archived version.
             Err(error) if error.kind == ErrorKind::VersionNotFound => {
-                protect_objects(Vec::new()).await?;
+                self.protect_objects(version, Vec::new()).await?;
                 catalog.execute(acquire).await?.into_lease()?
             }
             result => result?.into_lease()?,
         };
+        let result = match self.read_version(version).await {
+            Ok((state, delta)) => self.write_export(state, delta).await,
+            Err(error) => Err(error),
+        };
+        // A lease that is not released expires.
+        let _ = catalog.execute(Command::ReleaseLease { table_id, lease_id }).await;
+        result
+    }
+
+    /// Writes the objects and the read-only manifest of `state`, and records them in the catalog.
+    async fn write_export(&mut self, state: TableState, delta: LazyDelta<'_>) -> Result<()> {
+        let (catalog, table_id, version) =
+            (&self.exporter.cluster.catalog, self.info.id, state.version);
         let export = async {
-            let (state, delta) = self.read_version(version).await?;
             let mut object_keys = Vec::new();
             if let Some(exported_keys) = self.writer.find_exported_keys(&state).await? {
                 object_keys = exported_keys;
@@ -312,7 +334,7 @@ impl<'a> TableExport<'a> {
                     .and_then(|table| table.get_row_source(&state.definition).ok());
                 self.writer.cached_rows = source.map(|source| (tables.pages.clone(), source));
                 let (state, object_keys) = self.writer.write_objects(state).await?;
-                protect_objects(object_keys).await?;
+                self.protect_objects(version, object_keys).await?;
                 self.writer.write_manifest(&state, Some(delta), ManifestRole::Export).await?;
             }
             self.writer.directory.delete_version_hint().await?;
@@ -325,13 +347,22 @@ impl<'a> TableExport<'a> {
             );
             catalog.execute(Command::RecordExport { table_id, version, object_keys }).await
         };
-        let result = timeout(Duration::from_secs(LEASE_DURATION_S), export).await;
-        // A lease that is not released expires.
-        let _ = catalog.execute(Command::ReleaseLease { table_id, lease_id }).await;
-        let result = result.map_err(|_| {
+        let result = timeout(Duration::from_secs(LEASE_DURATION_S), export).await.map_err(|_| {
             error!(Unavailable, "the export of version {version} took over {LEASE_DURATION_S} s")
         });
         result?.map(drop)
+    }
+
+    /// It also pins `version`, until a later one is recorded as exported.
+    async fn protect_objects(&self, version: Version, object_keys: Vec<String>) -> Result<()> {
+        let (table_id, deregistration_lease_id) = (self.info.id, None);
+        let command = Command::ProtectExportedObjects {
+            table_id,
+            version,
+            object_keys,
+            deregistration_lease_id,
+        };
+        self.exporter.cluster.catalog.execute(command).await.map(drop)
     }
 
     /// Returns the state and the delta for the manifest of `version`.
