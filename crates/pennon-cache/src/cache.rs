@@ -176,6 +176,13 @@ impl PageCache {
         self.set_queue(key, Queue::Demoted);
     }
 
+    /// Call it once the owner has looked for every extent that it needs, as with [`Self::contains`].
+    /// The others that the disk held before the restart then count as a scan's, until it asks for
+    /// them. Returns their number.
+    pub fn demote_orphans(&self) -> usize {
+        self.disk.as_ref().map_or(0, |disk| disk.demote_orphans())
+    }
+
     /// Frees the extent's space, and that of its single records in RAM.
     pub fn remove(&self, key: ExtentKey) {
         let mut revision = self.revisions.lock_revision(key);

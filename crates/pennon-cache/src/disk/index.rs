@@ -34,11 +34,21 @@ pub(super) enum Location {
     },
 }
 
+/// Whether anything has asked for an extent that a restart has recovered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Claim {
+    Claimed,
+    Pending,
+    /// Its entry was moved to [`Queue::Scan`].
+    Overdue,
+}
+
 pub(super) struct Entry {
     pub location: Location,
     /// Seeds the checksums. It identifies one insert, wherever its pages are moved.
     pub nonce: u64,
     pub hit_count: AtomicU8,
+    pub claim: Claim,
     /// In seconds since the index was created.
     pub protected_until_s: AtomicU32,
     /// It is in the queues only while the extent is stored.
@@ -112,16 +122,54 @@ impl Index {
             Location::Stored { .. } => 0,
         };
         let position = self.queues.lock().create_position(queue, new_bytes);
-        Entry { location, nonce, hit_count: 0.into(), protected_until_s: 0.into(), position }
+        let (hit_count, protected_until_s) = Default::default();
+        Entry { location, nonce, hit_count, claim: Claim::Claimed, protected_until_s, position }
     }
 
     fn get_age_s(&self) -> u32 {
         self.created_at.elapsed().as_secs() as u32
     }
 
+    /// As [`Self::read_entry`], and the entry no longer counts as an orphan.
+    pub fn claim_entry<T>(&self, key: ExtentKey, read: impl FnOnce(&Entry) -> T) -> Option<T> {
+        let (result, claim) = self.read_entry(key, |entry| (read(entry), entry.claim))?;
+        if claim != Claim::Claimed {
+            self.update_entry(key, |entry| {
+                let mut entry = entry?;
+                if entry.claim == Claim::Overdue && entry.position.get_queue() == Queue::Scan {
+                    entry.position = self.queues.lock().create_position(Queue::Probation, 0);
+                }
+                Some(Entry { claim: Claim::Claimed, ..entry })
+            });
+        }
+        Some(result)
+    }
+
+    /// Moves the recovered entries that nothing has claimed to [`Queue::Scan`]. Returns their number.
+    pub fn demote_orphans(&self) -> usize {
+        let is_orphan = |entry: &Entry| {
+            entry.claim == Claim::Pending && entry.position.get_queue() > Queue::Scanned
+        };
+        let demote_shard = |shard: &Shard| {
+            let keys =
+                Vec::from_iter(shard.read().iter().filter(|it| is_orphan(it.1)).map(|it| *it.0));
+            for &key in &keys {
+                self.update_entry(key, |entry| match entry? {
+                    entry if is_orphan(&entry) => {
+                        let position = self.queues.lock().create_position(Queue::Scan, 0);
+                        Some(Entry { position, claim: Claim::Overdue, ..entry })
+                    }
+                    entry => Some(entry),
+                });
+            }
+            keys.len()
+        };
+        self.shards.iter().map(demote_shard).sum()
+    }
+
     pub fn protect_entry(&self, key: ExtentKey) {
         let end_s = self.get_age_s() + PROTECTION_DURATION_S;
-        self.read_entry(key, |entry| entry.protected_until_s.store(end_s, Relaxed));
+        self.claim_entry(key, |entry| entry.protected_until_s.store(end_s, Relaxed));
     }
 
     pub fn is_protected(&self, key: ExtentKey) -> bool {

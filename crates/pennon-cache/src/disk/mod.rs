@@ -26,7 +26,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use pennon_core::{Result, error};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use self::batch::{BatchWriter, compute_buffer_bytes};
 use self::device::Device;
@@ -48,6 +48,8 @@ const FILE_NAME: &str = "pages";
 const MIN_REGION_BYTES: u64 = 4 << 20;
 const MAX_REGION_BYTES: u64 = 64 << 20;
 const MIN_REGION_COUNT: u64 = 8;
+/// Further batches of maintenance wait without a buffer, and their wait does not count as a stall.
+const MAX_BACKGROUND_BATCH_COUNT: usize = 16;
 
 #[derive(Default)]
 struct Counters {
@@ -94,6 +96,7 @@ pub(crate) struct DiskTier {
     shared: Arc<Shared>,
     reader: Reader,
     load: ReadLoad,
+    background_permits: Semaphore,
     /// `write_queue` bounds this queue.
     commands: mpsc::Sender<Command>,
     write_queue: WriteQueue,
@@ -139,6 +142,7 @@ impl DiskTier {
         Ok(Some(Arc::new(Self {
             reader: Reader::new(shared.device.clone(), config, threads.clone()),
             load: ReadLoad::new(Instant::now()),
+            background_permits: Semaphore::new(MAX_BACKGROUND_BATCH_COUNT),
             shared,
             commands,
             write_queue: WriteQueue::new(config.memory_bytes),
@@ -172,11 +176,11 @@ impl DiskTier {
     }
 
     pub fn contains_extent(&self, key: ExtentKey) -> bool {
-        !self.has_stalled_read() && self.shared.index.read_entry(key, |_| ()).is_some()
+        !self.has_stalled_read() && self.shared.index.claim_entry(key, |_| ()).is_some()
     }
 
     pub fn get_record_count(&self, key: ExtentKey) -> Option<u32> {
-        self.shared.index.read_entry(key, |entry| count_records(&entry.location))
+        self.shared.index.claim_entry(key, |entry| count_records(&entry.location))
     }
 
     pub fn get_extent_bytes(&self, key: ExtentKey) -> Option<u64> {
@@ -231,6 +235,10 @@ impl DiskTier {
 
     pub fn set_queue(&self, key: ExtentKey, queue: Queue) {
         self.shared.index.set_queue(key, queue);
+    }
+
+    pub fn demote_orphans(&self) -> usize {
+        self.shared.index.demote_orphans()
     }
 
     /// Counts a hit that the RAM tier has served.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::Shared;
 use super::device::PageBuffer;
 use super::format::{FORMAT_VERSION, PAGE_BYTES, RegionTable, TableEntry, TableError};
-use super::index::{Entry, Location};
+use super::index::{Claim, Entry, Location};
 use super::writer::RegionKeys;
 use crate::ExtentKey;
 
@@ -59,7 +59,7 @@ fn recover_region(shared: &Shared, id: usize) -> Option<RegionKeys> {
         let pages = first_page..first_page + u64::from(layout.get_allocated_page_count());
         if index.holes.lock().take_range(pages) {
             let entry = index.create_entry(Location::Stored { first_page, layout }, nonce, queue);
-            let entry = Entry { hit_count: hit_count.into(), ..entry };
+            let entry = Entry { hit_count: hit_count.into(), claim: Claim::Pending, ..entry };
             index.update_entry(ExtentKey(key), |_| Some(entry));
             keys.push(ExtentKey(key));
         }

@@ -5,13 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
 
 use super::DiskTier;
 use super::buffers::ReadBuffer;
 use super::format::{PAGE_BYTES, RecordOffsets, RecordSpan, decode_records};
 use super::index::Location;
-use super::load::PendingReads;
 use super::reader::{PageRead, ReadPriority};
 use crate::{Extent, ExtentKey};
 
@@ -198,9 +196,10 @@ impl DiskTier {
             // Maintenance bounds its own reads, and must not cause the refusal of fetches.
             let pending_reads = (priority == ReadPriority::Demand)
                 .then(|| self.load.add_reads(read_count as u64, Instant::now()));
-            let _permit =
-                OptionFuture::from(pending_reads.as_ref().map(PendingReads::acquire_start_permit))
-                    .await;
+            let _permit = match &pending_reads {
+                Some(pending_reads) => pending_reads.acquire_start_permit().await,
+                None => self.background_permits.acquire().await.ok(),
+            };
             if self.has_stalled_read() {
                 return;
             }

@@ -418,3 +418,19 @@ async fn extent_that_only_the_disk_takes_replaces_its_earlier_copy_in_ram() {
     cache.insert_with_backpressure(key, extent, Admission::SecondCopy).await;
     assert_eq!(cache.read_records(&[(key, 1)]).await, [Some("two".into())]);
 }
+
+#[tokio::test]
+async fn recovered_extents_that_nothing_asks_for_are_not_live_and_are_evicted_first() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = build_config(directory.path(), 64 * MIB);
+    insert_extents(&*open_cache(&config).await, 0..150, Normal).await;
+    let cache = open_cache(&config).await;
+    let live_bytes = cache.get_statistics().disk_live_bytes;
+    assert!((0..10).all(|number| cache.contains(get_key(number))));
+    assert_eq!(cache.demote_orphans(), 140);
+    assert!(cache.get_statistics().disk_live_bytes < live_bytes / 10);
+    assert!((10..20).all(|number| cache.contains(get_key(number))));
+    insert_extents(&cache, 150..320, Admission::SecondCopy).await;
+    assert!(cache.get_statistics().disk_eviction_count > 0);
+    assert_eq!(count_readable_extents(&cache, (0..20).chain(150..320)).await, 190);
+}

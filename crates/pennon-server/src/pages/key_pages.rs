@@ -13,7 +13,7 @@ use pennon_store::Priority;
 
 use super::{
     FragmentPages, LoadOptions, MIN_SLICED_ROW_COUNT, PageStore, RowFill, RowSource, Schemas,
-    UNCOMMITTED_ROW, signal_miss,
+    UNCOMMITTED_ROW, is_fetch, signal_miss,
 };
 use crate::runtime::{MemoryClass, Reservation};
 
@@ -147,6 +147,11 @@ impl PageStore {
         };
         if !self.cache.contains(run.extent_key) {
             signal_miss(super::MissKind::KeyRun);
+        } else if !is_fetch()
+            // After a restart, the builds of all tables would otherwise count as an overload of the disk.
+            && let Some(extent) = self.cache.get_extent(run.extent_key).await
+        {
+            return Ok(extent);
         }
         self.cache.get_or_load(run.extent_key, options.admission, start_load).await
     }
@@ -318,7 +323,11 @@ impl PageStore {
         // An extent's row count is a power of two that divides a full run's.
         let first_index = pages.layout.get_extent_index(run.offsets.start);
         for extent_index in first_index..pages.layout.count_extents(run.offsets.end) {
-            let extent = self.load_row_extent(&source, &pages, extent_index, options).await?;
+            let extent =
+                match self.cache.get_extent(pages.layout.get_extent_key(extent_index)).await {
+                    Some(extent) => extent,
+                    None => self.load_row_extent(&source, &pages, extent_index, options).await?,
+                };
             if extent.get_record_count() == 0 {
                 return Ok(None);
             }

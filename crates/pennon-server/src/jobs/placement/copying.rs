@@ -122,7 +122,7 @@ impl TableCopy<'_> {
                     missing_extents.entry(part.shard_index).or_default().push(part);
                 }
             } else if !requested_keys.contains(&key)
-                && (self.is_warming || self.placer.pages.is_incomplete(key))
+                && (self.placer.pages.is_incomplete(key) || self.is_warming)
             {
                 source_shards
                     .extend(extent.runs.iter().map(|it| it.0).filter(|it| shards.contains(it)));

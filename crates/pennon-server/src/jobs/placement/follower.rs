@@ -103,6 +103,13 @@ pub(super) async fn run_follower(placer: Arc<Placer>) {
         }
         if initial_warming.take_if(|it| it.check_warmth(&tables, &metadata)).is_some() {
             placer.is_warm.send_replace(true);
+            // Shards may have left, and fragments been merged, while the node was down.
+            let cache = placer.pages.cache.clone();
+            placer.runtime.background.spawn(async move {
+                if let extent_count @ 1.. = cache.demote_orphans() {
+                    tracing::info!(extent_count, "no placed table uses some extents of the disk");
+                }
+            });
         }
         drop(metadata);
         let update_at = Instant::now() + MIN_UPDATE_INTERVAL;
