@@ -98,5 +98,4 @@ A model checked each suspicion against the journal, the code or real processes.
 
 - `large-table.toml` had a p99 of 6.8 ms in 50 s at 146fe1b3, and 48 ms in 80 s at 553c9389, with 14 degraded seconds from 11 s after the node's return. One run each, and not traced.
   Key shards, the refill's pacing and its parallel writes lie between them.
-- Warming takes a failed `COPY_RECORDS` call for absent rows, and repair never looks inside a cached partial extent.
-- A fill now shares the lock of its extent, so it can wait behind a prune or a row copy. No timed run has that change.
+  It did not recur in three later runs: see [refills.md](refills.md#the-large-table-from-disk).

@@ -60,7 +60,17 @@ The leader finds the metadata to archive by a hash for each table. Marks at each
 
 The 800 a second of the last release match its client: 256 creates in flight, each with four store round trips in a row. A new table's rows went to a shared object,
 which its first export read and copied, and which a merge rewrote 30 to 120 s later. That merge was exported again. They now go to the table's directory, so a create is two PUTs, and
-nothing follows it. It still makes 13 requests to the catalog, and its profile is flat. The lease around the first export could go.
+nothing follows it. Its profile is flat.
+
+With 1,536 in flight, no thread was over a fifth busy: a create made 13 requests to the catalog in a row, and two of them shared a node's 32 permits for reads of old versions. The export of version 1 reads no file,
+so it now takes no lease, and derives the state from the delta. That leaves five log records of seven.
+
+| 25,000 creates on 8 idle cores, with the clients and the store | Creates a second | CPU of the leader, of a follower, of both cache nodes, µs |
+|---|---|---|
+| Before | 1,845 | 787, 148, 1,525 |
+| After | 2,088 | 576, 116, 1,342 |
+
+Each is one run, and includes about 3.5 s in which the client processes start. After that, the second used all 8 cores, for about 2,900 creates a second. **3,000 are not shown.**
 
 ## The catalog alone
 

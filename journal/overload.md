@@ -49,6 +49,18 @@ One simultaneous pair with the limit in CPU time, on the disk, at a load average
 | `3ec456d5` | 294 | 54,416 | 1,270 | 979 |
 | Now | 2,212 | 13,325 | **9,765** | 1,119 |
 
-The slow commits are not traced. A commit's key lookup may wait for runs behind the misses, and a peer's `LOOK_UP_KEYS` has no admission.
+Counters by second traced the slow commits. The runs have that case's settings, one each:
+
+| Build | Cores | Answered a second | Timeouts | Commit p99, ms | Disk reads, MB/s |
+|---|---|---|---|---|---|
+| `1e19ebe2` | 8 idle | 2,953 | 15,928 | 8,094 | 640 to 1,220 |
+| A fetch reads only its own rows from peers, and key runs are evicted after rows | 8 idle | 2,990 | 2,817 | **Infinite**: 183 given up, and one node at 941 MB | 150 to 390 |
+| The same | 32 idle | 5,263 | 280, and fewer of other kinds | 124 | 270 to 330 |
+| Also a bound on wide probes | 3.2 of a saturated machine | 2,001 | 3,997 | 557 | On tmpfs |
+| The same | 1.9 of it | 716 | 5,788 | 1,106 | |
+
+- Each missing row of a file under 120 s old asked the peers for all rows of its extent, and held the memory that key runs use. The commits slowed in the second in which the disk began to evict key runs.
+- In the second row, one node made 50,000 to 140,000 waits for key runs a second, for 35 builds. Presumably a table had no directory, so that each lookup read and loaded all its runs.
+  Four such fetches of a table now run at a time, and the others plan again after their wait. No later run had that state for certain, so the bound's gain is not measured.
 
 Not built: refusing any fetch that has waited for 700 ms. The node does not know the client's timeout, so with a slow store it would answer no miss.

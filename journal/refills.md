@@ -34,16 +34,19 @@ share this disk, a refill from disk to disk can reach about 1 / (1/1,951 + 1/1,4
 
 ## Results
 
-**The goal of 70% of the disk's write rate is not shown.** These runs alternated at a load average of 53 to 73 on 32 cores, where the background
-threads mostly wait for a core. An empty node copied 700 to 750 MB of 400 tables, with no fetches, and all nodes shared one disk:
+The first form of this design ran at 327 and 509 MB/s on an idle machine whose `dd` wrote 743, and at 474 and 486 on tmpfs. The destination's one writer
+encoded a batch, wrote its chunks in parallel and waited for the last, so the device was idle during each encoding. Its profile had more time in the thread pool's
+waits than in copies. The writer now only allocates pages, and up to six threads each encode and write a whole batch. While fetches read, it writes by itself, as before.
 
-| Build | From its start until it is warm, s | `dd` just before, MB/s |
+| Run | Before, MB/s | After |
 |---|---|---|
-| Before | 7.2, 2.5 | 663, 955 |
-| After | 4.2, 2.2 | 1,400, 755 |
+| The command below with 500,000 rows, on an idle machine. Sources and destination share the disk. Alternating | 526, 539 | 742, 718 |
+| `benchmarks/refill.py --table-count 40` on 8 idle cores, beside builds that shared the disk | 437, 583, 373 | 1,306, 637, 666, and 777 with a profiler |
+| `fio` just before each of those | 1,245, 1,382, 593 | 1,546, 555, 591, 1,254 |
+| Share | 35%, 42%, 63% | 84%, 115%, 113%, 62% |
 
-With no other work on the machine and `dd` at 743 MB/s, two refills ran at 327 and 509 MB/s, or 288 and 443 from the node's start, against about 305 before. On tmpfs they ran at 474 and 486, against about 360,
-so the disk is probably not the limit. First-touch page faults and the single encoding thread are the suspects.
+The other work moved `fio` by a factor of three, so **only the first row is a clean comparison**. On a quiet disk `fio` writes 1,950 MB/s, and 70% of that is not shown.
+What remains is the first touch of the empty node's RAM, which takes over half of the CPU time of each request's task, with six requests in flight to one source.
 
 A node logs the rate of each refill of 64 MiB or more:
 
@@ -56,6 +59,39 @@ grep "refill has finished" logs/*.log
 On an idle machine at `d53cd7a3`, one run each, `zone-loss.toml` had no degraded second while the dead zone refilled, and the restarts of
 `rolling-restart.toml` had none. At `146fe1b3`, with the first form of this design, its added and its drained node had none, and the node's
 return in `large-table.toml` had two. Other changes lie between those commits, and no part's gain was measured by itself.
+
+## The large table from disk
+
+`large-table.toml` failed once at `553c9389`, with a p99 of 48 ms and 14 degraded seconds. The suspects were the refill's pace, its writes and the extents' locks.
+Three more runs on an idle machine sampled the disk, and counted the waits over 10 ms by stage:
+
+| Build | Result | Fetch p99, ms | During the refill: MB/s, mean read in ms, waits over 10 ms a second | Misses, with no eviction |
+|---|---|---|---|---|
+| `1e19ebe2` | Passes | 5.8 | 225 to 319, 0.3 to 0.5, up to 8 | About 80, from 31 s after the node's return |
+| With the changes below | Passes | 5.8 | 229 to 352, 0.2 to 0.6, 0 | 0 |
+| The same | **Fails**: second 2, before the event and outside the trace, had 17% late fetches | 6.0 | 186 to 394, 0.2 to 0.6, 0 | 0 |
+
+So the failure did not recur, and the refill's transfers delay no fetch on that disk. A p99 of 48 ms is the store's latency, and the first row's misses have a cause that
+would give it after a move of shards. That it caused the first failure is inferred.
+
+| Defect | Change |
+|---|---|
+| RAM declines a second copy, and a large extent once it is full. It then kept the earlier copy, whose empty records hid the rows that had just been added on the disk. Each fetch of such a row read the store | An insert removes the earlier copy from RAM |
+| A fetch that lacked a row copied its shard's part of the extent: two whole reads in the queue of maintenance, and a rewrite, under one of 64 locks that fills also took | It asks peers for its own rows, at a fetch's priority. A repair completes the extent |
+| Warming rewrote an extent of several shards once for each of them | It copies the rows of all the node's shards at once |
+| A failed request for rows counted as absent rows, and a repair never looked into a cached extent | The warming fails and is repeated. A failed copy, a partial build and a fetch record the extent for the repair |
+
+The locks are gone: an edit is a compare-and-swap. A lock for each key was not built, since a fetch would still wait behind a prune of its extent.
+The changes were not measured one by one.
+
+## After a restart
+
+On separate machines, fetches failed for 25 s after a power loss of all nodes. One node refused 6,500 a second for its disk and answered 230, while it loaded 900,000 keys a second.
+Each table's key build had 32 whole runs in flight at a fetch's priority. By reading, they counted towards the limit on waiting reads, which falls to 128, until their busy background thread
+saw them complete. They now use the queue of maintenance. That queue admits 16 batches, so that a long wait in it is not taken for a hung disk. The run was not repeated.
+
+The pages of shards that had left meanwhile stayed live, and evicted second copies. An extent's key does not name its table, so the cache marks what it recovers, and warming's lookups
+clear the mark. The rest becomes a scan's once the node is warm. Deleting it was rejected: the planner may return a shard, and only a read asks for the gateway's pages.
 
 ## What was wrong at first
 
@@ -80,7 +116,7 @@ traces no call to a live peer had timed out.
 
 | Race | Trace | Fix |
 |---|---|---|
-| A fetch just after a commit copies one shard's rows from the writer. It read the extent, the writer's fill arrived, and the fetch's smaller copy replaced it | One extent of the last large commit lacked the rows of a node's second copies. No repair reads inside a cached extent | A fill takes the extent's lock. Fills share it, so none waits for another's disk write |
+| A fetch just after a commit copies one shard's rows from the writer. It read the extent, the writer's fill arrived, and the fetch's smaller copy replaced it | One extent of the last large commit lacked the rows of a node's second copies. No repair reads inside a cached extent | An edit starts again if a fill has replaced its extent |
 | A node that restarted within `node_timeout_ms` joined before the catalog had committed its restart, and was listed as warm with an empty disk | The other replica was stopped before the refill, and 130 to 260 extents were loaded | The join waits up to 500 ms for that commit |
 
 With only the second fix, 5 of 24 runs failed. With both, none of 48 did. The three series ran one after another, at load averages of about 35 to 100.

@@ -2,7 +2,7 @@
 //!
 //! Only the commit gives rows their ids. So the node that writes a file of a table with several
 //! shards stages its pages in its own cache, and sends each node its rows when it sees the commit.
-//! A fetch that is faster copies them from that node.
+//! A fetch that is faster reads them from that node.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -227,3 +227,22 @@ async fn fill_is_not_overwritten_by_a_changed_copy_of_an_earlier_read() {
     assert!(!pages.cache.edit_extent(key, Admission::Normal, false, add_first_row).await);
     assert_eq!(pages.cache.get_extent(key).await, Some(rows));
 }
+
+#[tokio::test]
+async fn failed_copy_of_a_shards_rows_is_an_error_and_leaves_the_extent_to_a_repair() {
+    let node = TestNode::start(&generate_texts(2, 10)).await;
+    let (pages, unknown_id) = (&node.pages, pennon_core::NodeId(99));
+    let placement = pennon_core::TablePlacement {
+        shards: [[NODE_ID].into(), [unknown_id, NODE_ID].into()].into(),
+        warming_nodes: vec![],
+        split_row_ids: vec![pennon_core::RowId(1)],
+    };
+    let shards = super::ExtentShards::from_index(&placement, &node.fragment_pages, 0);
+    let key = shards.extent.get_key();
+    let copy_rows = || pages.copy_shard_rows(&placement, &node.fragment_pages, &shards);
+    pages.cache.insert(key, Extent::from_records(&["one", ""]), Admission::Normal);
+    assert!(!pages.is_incomplete(key));
+    assert!(copy_rows().await.is_err() && pages.is_incomplete(key));
+    pages.cache.insert(key, Extent::from_records(&["one", "two"]), Admission::Normal);
+    assert!(copy_rows().await == Ok(0) && !pages.is_incomplete(key));
+}
