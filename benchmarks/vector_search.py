@@ -38,12 +38,15 @@ TABLE_NAME, COLUMNS, K = "memories", ["id", "text", "metadata"], 10
 DIMENSION, CENTER_COUNT, USER_COUNT = 768, 1000, 2000
 BATCH_ROW_COUNT, RECALL_QUERY_COUNT, SPARE_VECTOR_COUNT = 10_000, 300, 4000
 SEARCHES_PER_PROCESS_S, SATURATING_TASK_COUNT = 400, 64
-MEMORY_BYTES_PER_ROW, BASE_MEMORY_BYTES = 9000, 1 << 30
+# With much less, the table is sharded.
+MEMORY_BYTES_PER_ROW, BASE_MEMORY_BYTES = 16_000, 1 << 30
 COUNTERS = [
     "search_scanned_entries",
+    "search_scanned_vectors",
     "search_compared_rows",
     "search_block_loads",
     "refused_searches",
+    "forwarded_fetches",
 ]
 
 
@@ -203,29 +206,43 @@ class Benchmark:
         else:
             spare_vectors, vectors = generate_vectors(SPARE_VECTOR_COUNT, generator), None
         self.queries, self.written_vectors = np.split(spare_vectors, 2)
-        schema = build_rows([0], self.queries[:1], generator).schema
-        self.table = pennon.connect(*self.connection).create_table(
-            TABLE_NAME, schema, primary_key="id"
-        )
+        database = pennon.connect(*self.connection)
+        if TABLE_NAME in database.list_tables():
+            self.table = database.open_table(TABLE_NAME)
+        else:
+            schema = build_rows([0], self.queries[:1], generator).schema
+            self.table = database.create_table(TABLE_NAME, schema, primary_key="id")
+            self.fill_table(vectors, generator)
+        assert self.table.describe().row_count >= self.row_count, "--data-dir has too few rows"
+        self.table.snapshot().prefetch()
+        if all(index.is_pending for index in self.table.list_indexes()):
+            self.build_index()
+        started_at = time.time()
+        self.search_snapshot(self.table.snapshot(), self.queries[0])
+        report("first search", duration_s=time.time() - started_at)
+
+        def is_index_loaded() -> bool:
+            load_count = self.cluster.sum_metric("pennon_search_block_loads_total")
+            self.run_agent_loop(2, lambda _: None)
+            return self.cluster.sum_metric("pennon_search_block_loads_total") == load_count
+
+        wait_until(is_index_loaded, "the index is loaded")
+
+    def fill_table(self, vectors: np.ndarray | None, generator: np.random.Generator) -> None:
         for start in range(0, self.row_count, BATCH_ROW_COUNT):
             keys = np.arange(start, min(start + BATCH_ROW_COUNT, self.row_count))
             batch = generate_vectors(len(keys), generator) if vectors is None else vectors[keys]
             self.table.append(build_rows(keys, batch, generator))
+
+    def build_index(self) -> None:
         started_at, partition_count = (
             time.time(),
             self.arguments.partitions or int(self.row_count**0.5),
         )
         self.table.create_index("vector", "IVF_SQ", metric="cosine", num_partitions=partition_count)
         wait_until(lambda: not self.table.list_indexes()[0].is_pending, "the index is built", 1800)
-        build_s, started_at = time.time() - started_at, time.time()
-        self.search_snapshot(self.table.snapshot(), self.queries[0])
-        report(
-            "index",
-            rows=self.row_count,
-            partitions=partition_count,
-            build_s=build_s,
-            first_search_s=time.time() - started_at,
-        )
+        build_s = time.time() - started_at
+        report("index", rows=self.row_count, partitions=partition_count, build_s=build_s)
 
     def search_snapshot(
         self, snapshot: pennon.Snapshot, query: np.ndarray, where: str | None = None
@@ -243,7 +260,7 @@ class Benchmark:
         total_ns = 0
         for path in paths:
             with suppress(OSError):
-                if (path / "comm").read_text() == "search\n":
+                if (path / "comm").read_text().startswith("search"):
                     total_ns += int((path / "schedstat").read_text().split()[0])
         return total_ns / 1e9
 
@@ -291,9 +308,8 @@ class Benchmark:
         write_cores = (self.read_cpu_s() - cpu_s) / 5
         run_load(5)
         counters, results = read_counters(), run_load(duration_s)
-        cpu_s, search_cpu_s, entry_count, row_count, load_count, refusal_count = (
-            read_counters() - counters
-        ).tolist()
+        cpu_s, search_cpu_s, *counts = (read_counters() - counters).tolist()
+        entry_count, vector_count, row_count, load_count, refusal_count, forwarded_count = counts
         latencies_s = [latency for result in results for latency in result[0]]
         count, index = len(latencies_s), self.table.list_indexes()[0]
         report(
@@ -305,11 +321,13 @@ class Benchmark:
             cpu_ms=(cpu_s - write_cores * duration_s) / count * 1000,
             search_cpu_ms=search_cpu_s / count * 1000,
             entries=entry_count / count,
+            vectors=vector_count / count,
             rows=row_count / count,
             block_loads=int(load_count),
             segments=index.segment_count,
             unindexed=index.unindexed_row_count,
             fragments=self.table.describe().fragment_count,
+            shard_fetches=forwarded_count / count,
         )
 
     def run_workload(self, executor: ProcessPoolExecutor, stop_file: Path) -> None:
@@ -442,6 +460,7 @@ def main() -> None:
     parser.add_argument("--loop-s", type=float, default=60, help="the duration of the agent loop")
     parser.add_argument("--load-s", type=float, default=60, help="the duration of the load")
     parser.add_argument("--text-file", type=Path, help="embed its sentences with all-MiniLM-L6-v2")
+    parser.add_argument("--data-dir", type=Path, help="keeps the table for the next run")
     parser.add_argument("--skip-engines", action="store_true")
     parser.add_argument(
         "--workload", help="only run `pennon bench run` with these arguments, beside searches"
@@ -457,7 +476,7 @@ def main() -> None:
     process_count = int(np.ceil(arguments.rate / SEARCHES_PER_PROCESS_S))
     with (
         tempfile.TemporaryDirectory() as directory,
-        start_cluster(Path(directory), *dev_arguments) as cluster,
+        start_cluster(arguments.data_dir or Path(directory), *dev_arguments) as cluster,
         ProcessPoolExecutor(process_count + 1, multiprocessing.get_context("spawn")) as executor,
     ):
         benchmark, stop_file = Benchmark(cluster, arguments), Path(directory) / "stop"

@@ -11,6 +11,9 @@ A tester who wrote neither ran `pennon dev` with one or two cache nodes, and inj
 | `x = 0.1` matched no float16 value | The literal was rounded to float32 | The same |
 | `x < '9999-12-31 23:59:59'` omitted the date 9999-12-31 | The precision was checked in nanoseconds, which end in 2262 | The same |
 | `x = 9007199254740993e0` matched another integer | The exponent was expanded through float64 | The same |
+| `IVF_SQ` missed rows outside its trained range: recall@1 was 0.2 with `dot`, and `l2` missed some too | [Clamped codes](bugs/clamped-codes.md) were trusted | `test_rows_outside_the_trained_range_are_found` |
+| A candidate could be dropped although the margin then grew | `take_while` consumed it. Unread candidates now stay in a list | None: it was found by reading |
+| A table with a column `_distance` got two of that name | The distances were appended | `test_distance_replaces_a_stored_column_of_its_name` |
 | A forked child blocked forever in its own connection | Inferred from stacks without symbols: it waited for a bucket of `parking_lot`'s inherited table of threads | `forked_child_deadlocks` |
 
 In the mixed workload below, the deadlock hit 9 of 443 children before the fix, and 0 of 636 beside them after it.
@@ -31,9 +34,5 @@ parent blocked too, in 2 of 4 runs, and in 0 of 4 after the fix. Simpler program
 
 ## Leads
 
-- `IVF_SQ` clamps values outside its trained bounds, and ranking trusts those estimates. With `dot`, after 1,000 of 7,000 rows had been shifted by ten standard deviations,
-  a search of all partitions had a recall@1 of 0.2 for queries among them. With `l2` and `cosine` it was 1.0. This lasts until a retraining.
-- `rank_partitions` drops the candidate at which `take_while` stops, also if the margin then grows. It could cost recall with `IVF_SQ`.
 - `pennon-client` and `pennon-transport` still use `parking_lot`, so a contended lock in a forked child could meet such a bucket.
-- A table with a column `_distance` gets two columns of that name.
-- Not run: a leak between tenants through the RPC `search` beyond its existing test, indexes of older Lance versions, sharded tables, and a small search memory.
+- Not run: a leak between tenants through the RPC `search` beyond its existing test, and indexes of older Lance versions.

@@ -3,8 +3,8 @@
 **Problem.** An agent's search through `to_lance()` opened a dataset for each version, made about 90 requests for the newest small files, and
 took 80 ms or more beside 200 commits a second. The fetch after it took under 1 ms. See [the indexer](indexer.md).
 
-All figures are from single runs of `benchmarks/vector_search.py` on 32 cores with a load of 20 to 170, so CPU times are high and latencies say little.
-None was timed alternately.
+The figures here are from single runs of `benchmarks/vector_search.py` on 32 cores with a load of 20 to 170, so CPU times are high and latencies say little.
+[A million rows](search-at-a-million-rows.md) has the later ones, and the rule for probes that replaced the one below.
 
 ## What is cached
 
@@ -31,7 +31,7 @@ The same kernel in C, on random partitions of 768 KB:
 | Prefetches 2 to 16 vectors ahead, with each hint | 8.1 to 13.8 | 10.2 to 16.8 |
 | Four interleaved streams | 8.9 to 10.7 | 9.1 to 11.9 |
 
-So only fewer bytes help, and no prefetch was added. A first pass over 4-bit codes would halve them, and has not been tried.
+So only fewer bytes help, and no prefetch was added. [Sign codes](search-at-a-million-rows.md) now read an eighth.
 
 ## How many partitions
 
@@ -74,7 +74,7 @@ With no writer, the CPU time of a search in ms, in those two runs. Pennon's incl
 | 20 | 2.43, 1.96 | 4.6, 4.7 | 1.15, 1.12 |
 
 So a third of pylance's CPU time is **missed** at equal probes, with 0.42 to 0.53, and so is a p99 of 10 ms on that busy machine. The spread of the default has not been traced.
-Beyond the scan, the profile has wake-ups, the candidates' rows and their location among over 100 fragments. A million rows have not been run.
+Beyond the scan, the profile has wake-ups, the candidates' rows and their location among over 100 fragments.
 
 ## Wrong guesses
 

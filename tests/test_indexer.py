@@ -252,6 +252,47 @@ def test_stock_build_commits_after_compactions_without_a_lease(cluster, unique_n
     assert all(index.indexed_row_count > 19_000 for index in table.list_indexes())
 
 
+@pytest.mark.parametrize("has_later_write", [False, True])
+def test_stock_changes_commit_after_the_indexers(cluster, unique_name, has_later_write):
+    table, generator = create_table(cluster, unique_name, 3000), np.random.default_rng(5)
+    for column, index_type in INDEX_TYPES.items():
+        table.create_index(column, index_type)
+    names = ["text_idx", "number_idx", "category_idx"]
+    changes = [
+        lambda it: it.optimize.optimize_indices(index_names=names, num_indices_to_merge=0),
+        lambda it: it.optimize.optimize_indices(index_names=names, num_indices_to_merge=10),
+        lambda it: it.create_scalar_index("text", "INVERTED", replace=True),
+    ]
+    with run_indexer(cluster):
+        wait_until_indexed(table)
+    for number, change_index in enumerate(changes):
+        table.append(build_rows(range(3000 + 100 * number, 3100 + 100 * number), generator))
+        dataset = RemoteTable(cluster.api, unique_name).open_lance()
+        table.upsert(build_rows(range(20), generator))
+        with run_indexer(cluster):
+            wait_until_indexed(table)
+        if has_later_write:
+            table.upsert(build_rows([0], generator))
+        change_index(dataset)
+        # The committing handle must not keep the manifest that it wrote.
+        for reader in (dataset, table.snapshot().to_lance()):
+            check_searches(reader, generator)
+        for index in table.list_indexes():
+            assert index.indexed_row_count + index.unindexed_row_count == 3100 + 100 * number
+    assert {it.name: it.segment_count for it in table.list_indexes()}["text_idx"] == 1
+
+
+def test_stock_rebuild_conflicts_with_a_requested_one(cluster, unique_name):
+    table = create_table(cluster, unique_name, 1000)
+    dataset = RemoteTable(cluster.api, unique_name).open_lance()
+    table.create_index("number", "BITMAP")
+    with run_indexer(cluster):
+        wait_until_indexed(table)
+    with pytest.raises(Exception, match="conflict"):
+        dataset.create_scalar_index("number", "BTREE")
+    assert [index.index_type for index in table.list_indexes()] == ["BITMAP"]
+
+
 def test_failing_index_shows_its_error_and_delays_no_other(cluster, unique_name):
     table = create_table(cluster, unique_name, 1000)
     table.create_index("vector", "IVF_PQ", num_sub_vectors=7)

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import lancedb
 import numpy as np
@@ -11,7 +12,7 @@ import pyarrow as pa
 import pytest
 from cluster import ApiError, RemoteTable, start_cluster, wait_until
 from lance_namespace import QueryTableRequest
-from node_process import read_metric
+from node_process import read_metric, read_peak_resident_bytes
 from rows import keep_row_addresses
 from search_model import FILTERS, METRICS, Rows
 
@@ -19,6 +20,7 @@ import pennon
 
 DIMENSION, PARTITION_COUNT = 16, 20
 SCANNED_ENTRIES = "pennon_search_scanned_entries_total"
+SCANNED_VECTORS = "pennon_search_scanned_vectors_total"
 COMPARED_ROWS = "pennon_search_compared_rows_total"
 
 
@@ -194,6 +196,63 @@ def test_index_is_scanned_with_its_metric(
     rows.check_hits(table.search(query, nprobes=1, exact=True), query, 10, metric, None)
 
 
+@pytest.mark.parametrize("metric", METRICS)
+@pytest.mark.parametrize("dimension", [DIMENSION, 128])
+def test_rows_outside_the_trained_range_are_found(
+    cluster, database, unique_name, generator, metric, dimension
+):
+    rows = Rows.generate_rows(range(6000), dimension, generator)
+    table = database.create_table(unique_name, rows.convert_to_arrow(), primary_key="id")
+    build_index(table, "IVF_SQ", metric=metric)
+    written = Rows.generate_rows(range(6000, 7000), dimension, generator)
+    # The first 800 have nearly equal codes, and each of the others has one clamped value.
+    written.vectors[:800] += 6 * np.sign(rows.vectors[0])
+    written.vectors[800:, 3] = generator.uniform(-50, 50, 200)
+    table.append(written.convert_to_arrow())
+    with table.pause_compaction():
+        table.snapshot().to_lance().optimize.optimize_indices(num_indices_to_merge=1)
+    rows = rows.upsert_rows(written)
+    wait_for_index_scans(cluster, table, rows.vectors[0])
+    for query in rows.vectors[5900::25]:
+        rows.check_hits(table.search(query, 3, nprobes=PARTITION_COUNT), query, 3, metric, None)
+
+
+@pytest.mark.parametrize("index_type", ["IVF_SQ", "IVF_FLAT"])
+@pytest.mark.parametrize("metric", METRICS)
+def test_sign_codes_spare_most_vectors_and_keep_the_recall(
+    cluster, database, unique_name, generator, metric, index_type
+):
+    rows = Rows.generate_rows(range(8000), 200, generator)
+    rows.vectors[:] = 0.3 * rows.vectors + rows.vectors[:, :12] @ generator.normal(size=(12, 200))
+    table = database.create_table(unique_name, rows.convert_to_arrow())
+    build_index(table, index_type, metric=metric)
+    wait_for_index_scans(cluster, table, rows.vectors[0])
+    entry_count, vector_count = map(cluster.sum_metric, [SCANNED_ENTRIES, SCANNED_VECTORS])
+    found_count = 0
+    for query in rows.vectors[:100] + rows.vectors[100:200]:
+        expected = np.argsort(rows.compute_distances(query, metric))[:10]
+        hits = table.search(query, nprobes=PARTITION_COUNT - 1)
+        found_count += np.isin(expected, hits["id"]).sum()
+    assert found_count >= 995
+    assert 4 * (cluster.sum_metric(SCANNED_VECTORS) - vector_count) < (
+        cluster.sum_metric(SCANNED_ENTRIES) - entry_count
+    )
+
+
+def test_distance_replaces_a_stored_column_of_its_name(cluster, database, unique_name, table, rows):
+    hits = table.search(rows.vectors[0], 5).drop("_rowid")
+    hit_table, query = database.create_table(f"{unique_name}_hits", hits), hits["vector"][4]
+    body = json.dumps({"k": 1, "vector": query.as_py()}).encode()
+    file, _ = cluster.api.send("POST", f"/v1/table/{hit_table.name}/query", body)
+    for found in [
+        hit_table.search(query, 1),
+        hit_table.search(query, 1, columns=["_distance", "id"]),
+        pa.ipc.open_file(file).read_all(),
+    ]:
+        assert found.column_names.count("_distance") == 1
+        assert (found["id"][0], found["_distance"][0].as_py()) == (hits["id"][4], 0)
+
+
 def test_index_of_another_type_only_sets_the_metric(table, rows):
     build_index(table, "IVF_PQ", metric="dot", num_sub_vectors=2)
     rows.check_hits(table.search(rows.vectors[0], nprobes=1), rows.vectors[0], 10, "dot", None)
@@ -285,13 +344,13 @@ def test_remote_lancedb_client_searches_and_counts(cluster, table, rows):
 
 
 @pytest.mark.heavy
-def test_sharded_table_gives_the_right_answer(tmp_path, generator):
+def test_sharded_table_gives_the_right_answer_within_the_memory_budget(tmp_path, generator):
     dimension, row_count = 1024, 28_000
     sizes = ["--cache-nodes", "4", "--memory-bytes", "192MiB", "--disk-bytes", "112MiB"]
     with start_cluster(tmp_path, *sizes, "--store-set", "behavior.latency_ms=[2,5]") as cluster:
         rows = Rows.generate_rows(range(row_count), dimension, generator)
         data = rows.convert_to_arrow()
-        database = pennon.connect(cluster.url, api_key=cluster.api_key)
+        database = pennon.connect(cluster.url, api_key=cluster.api_key, read_timeout_s=120)
         table = database.create_table("t", data.schema, primary_key="id")
         for start in range(0, row_count, 1000):
             table.append(data.slice(start, 1000))
@@ -317,6 +376,15 @@ def test_sharded_table_gives_the_right_answer(tmp_path, generator):
         rows = rows.upsert_rows(written)
         assert check_searches()
         assert cluster.sum_metric(SCANNED_ENTRIES) > row_count
+
+        def search_row(index):
+            where = "score >= 0" if index % 3 else None
+            hits = table.search(rows.vectors[index], 100, where=where, exact=index % 8 == 0)
+            return hits["id"][0].as_py()
+
+        with ThreadPoolExecutor(32) as executor:
+            assert list(executor.map(search_row, range(64))) == rows.keys[:64].tolist()
+        assert max(map(read_peak_resident_bytes, cluster.get_nodes("cache"))) <= 192 << 20
 
 
 def test_only_replicas_search_and_default_probes_follow_the_data(

@@ -85,8 +85,9 @@ pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
 pub use stable_row_ids::build_row_id_commit;
 pub use translate::{
     BuiltSegment, HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
-    build_registered_transaction_id, check_data_replacement, check_overwrite_read_version,
-    check_unique_keys, find_new_file, recount_rows, translate_manifest, translate_row_transaction,
+    build_index_upkeep_commit, build_registered_transaction_id, check_data_replacement,
+    check_overwrite_read_version, check_unique_keys, find_new_file, is_index_upkeep, recount_rows,
+    translate_manifest, translate_row_transaction,
 };
 pub use value_limit::{LimitedSource, ValueLimit};
 pub use vector_index::{IvfFiles, IvfModel, IvfPartitions, VectorSegment, list_vector_segments};

@@ -9,6 +9,7 @@ use crate::service::{FetchReply, VersionSelector};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SearchQuery {
+    #[serde(with = "packed_floats")]
     pub vector: Vec<f32>,
     /// The most rows to return.
     pub k: u32,
@@ -24,6 +25,26 @@ pub struct SearchQuery {
     pub nprobes: Option<u32>,
     /// Whether to ignore the indexes, and compare all rows.
     pub is_exact: bool,
+}
+
+/// One string of little-endian floats. As a sequence, a vector would take an RPC thread longer to decode
+/// than a fetch takes to answer.
+mod packed_floats {
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(values: &[f32], serializer: S) -> Result<S::Ok, S::Error> {
+        let elements = Vec::from_iter(values.iter().map(|value| value.to_le_bytes()));
+        serializer.serialize_bytes(elements.as_flattened())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<f32>, D::Error> {
+        let bytes = Bytes::deserialize(deserializer)?;
+        match bytes.as_chunks() {
+            (elements, []) => Ok(elements.iter().map(|it| f32::from_le_bytes(*it)).collect()),
+            _ => Err(D::Error::invalid_length(bytes.len(), &"a multiple of 4 bytes")),
+        }
+    }
 }
 
 impl SearchQuery {

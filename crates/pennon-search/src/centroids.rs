@@ -1,61 +1,146 @@
-//! The centroids of an IVF index.
+//! The centroids of an IVF index, and the order in which a query scans their partitions.
 
-use crate::{Neighbor, Query, TopK, Vectors};
+use std::{ops::Range, sync::OnceLock};
+
+use lance_linalg::distance::l2;
+
+use crate::{Metric, Neighbor, Query, Vectors, rotation::Rotation, sign_codes::SignTable};
 
 /// Beyond those that are asked for, this many centroids have their estimates replaced by distances.
 const EXTRA_CANDIDATE_COUNT: usize = 8;
 
 pub struct Centroids {
-    dimension: usize,
     values: Vec<f32>,
     /// A quarter of the size, so a thousand centroids of 768 dimensions fit in a core's cache.
     quantized: Vectors,
+    mean: Vec<f32>,
+    pub(crate) rotation: Rotation,
 }
 
 impl Centroids {
     /// `values` has `dimension` values for each partition.
     pub fn new(values: Vec<f32>, dimension: usize) -> Self {
-        Self { dimension, quantized: Vectors::quantize_floats(&values, dimension), values }
+        let (mut mean, weight) = (vec![0.0; dimension], dimension as f32 / values.len() as f32);
+        for centroid in values.chunks_exact(dimension) {
+            mean.iter_mut().zip(centroid).for_each(|(mean, value)| *mean += weight * value);
+        }
+        let quantized = Vectors::quantize_floats(&values, dimension);
+        Self { values, quantized, mean, rotation: Rotation::new(dimension) }
     }
 
     pub fn get_partition_count(&self) -> usize {
-        self.values.len() / self.dimension
+        self.values.len() / self.mean.len()
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        size_of_val(&self.values[..]) + self.quantized.get_size_bytes()
+        size_of_val(&self.values[..])
+            + self.quantized.get_size_bytes()
+            + 3 * size_of_val(&self.mean[..])
     }
 
-    /// The indexes of the `count` nearest partitions, or of all, nearest first.
-    pub fn find_nearest_partitions(&self, query: &Query, count: usize) -> Vec<u32> {
-        let mut candidates = TopK::new(count.saturating_add(EXTRA_CANDIDATE_COUNT));
-        self.quantized.estimate_distances(query, 0..self.get_partition_count(), |id, distance| {
-            // A partition must not be lost to an overflow.
-            let distance = if distance.is_finite() { distance } else { f32::MAX };
-            if distance <= candidates.get_max_distance() {
-                candidates.insert(Neighbor { distance, id });
-            }
-        });
-        let mut partitions = candidates.into_sorted_neighbors();
-        for Neighbor { distance, id } in &mut partitions {
-            let centroid = &self.values[*id * self.dimension..][..self.dimension];
-            *distance = query.compute_index_distance(centroid);
+    pub(crate) fn get_centroid(&self, partition: u32) -> &[f32] {
+        &self.values[partition as usize * self.mean.len()..][..self.mean.len()]
+    }
+
+    /// Rotates about the mean of the centroids, so that an offset of all vectors costs no precision.
+    pub(crate) fn rotate_point(&self, point: &[f32]) -> Vec<f32> {
+        let mut vector = point.iter().zip(&self.mean).map(|(value, mean)| value - mean).collect();
+        self.rotation.rotate_vector(&mut vector, &mut Vec::new());
+        vector
+    }
+}
+
+/// A partition, and how its centroid lies to a query.
+#[derive(Clone, Copy)]
+pub struct Probe {
+    pub partition: u32,
+    pub(crate) distance: f32,
+    /// The Euclidean distance.
+    pub(crate) residual_norm: f32,
+}
+
+/// The partitions of an index, nearest first. It is sorted only as far as it is read.
+pub struct ProbeOrder<'a> {
+    centroids: &'a Centroids,
+    pub(crate) query: &'a Query,
+    /// The first `sorted_count` have their final positions.
+    probes: Vec<Probe>,
+    sorted_count: usize,
+    /// The estimates of the other partitions.
+    estimates: Vec<Neighbor<u32>>,
+    sign_table: OnceLock<SignTable>,
+}
+
+impl<'a> ProbeOrder<'a> {
+    pub fn new(centroids: &'a Centroids, query: &'a Query) -> Self {
+        let estimator = centroids.quantized.create_estimator(query);
+        let estimate_partition =
+            |index| Neighbor { distance: estimator.estimate_distance(index), id: index as u32 };
+        let estimates = (0..centroids.get_partition_count()).map(estimate_partition).collect();
+        let (probes, sorted_count, sign_table) = Default::default();
+        Self { centroids, query, probes, sorted_count, estimates, sign_table }
+    }
+
+    /// Sorts the nearest `count` partitions, or all. Those that are sorted keep their positions.
+    pub fn sort_probes(&mut self, count: usize) {
+        let count = count.min(self.centroids.get_partition_count());
+        let added_count = (count + EXTRA_CANDIDATE_COUNT).saturating_sub(self.probes.len());
+        let remaining_count = self.estimates.len().saturating_sub(added_count);
+        if remaining_count > 0 && added_count > 0 {
+            self.estimates.select_nth_unstable_by(remaining_count, |left, right| right.cmp(left));
         }
-        partitions.sort_unstable();
-        partitions.iter().take(count).map(|partition| partition.id as u32).collect()
+        for Neighbor { id: partition, .. } in self.estimates.drain(remaining_count..) {
+            let centroid = self.centroids.get_centroid(partition);
+            let distance = self.query.compute_index_distance(centroid);
+            let square_norm = match self.query.metric {
+                Metric::L2 => distance,
+                Metric::Cosine => 2.0 * distance,
+                Metric::Dot => l2(&self.query.index_vector, centroid),
+            };
+            self.probes.push(Probe { partition, distance, residual_norm: square_norm.sqrt() });
+        }
+        self.probes[self.sorted_count..].sort_unstable_by_key(|probe| Neighbor {
+            distance: probe.distance,
+            id: probe.partition,
+        });
+        self.sorted_count = self.sorted_count.max(count);
+    }
+
+    /// The sorted probes at `positions`.
+    pub fn get_probes(&self, positions: Range<usize>) -> &[Probe] {
+        &self.probes[positions.start.min(self.sorted_count)..positions.end.min(self.sorted_count)]
+    }
+
+    pub(crate) fn get_sign_table(&self) -> &SignTable {
+        self.sign_table.get_or_init(|| SignTable::new(self.centroids, &self.query.index_vector))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Metric;
+
+    fn list_partitions(order: &mut ProbeOrder, positions: Range<usize>) -> Vec<u32> {
+        order.sort_probes(positions.end);
+        order.get_probes(positions).iter().map(|probe| probe.partition).collect()
+    }
 
     #[test]
     fn centroids_with_equal_codes_are_ordered_by_their_distances() {
         let centroids = Centroids::new(vec![1000.0, 0.3, 0.1, 0.2, 500.0], 1);
         let query = Query::new(vec![0.0], Metric::L2).unwrap();
-        assert_eq!(centroids.find_nearest_partitions(&query, 2), [2, 3]);
-        assert_eq!(centroids.find_nearest_partitions(&query, usize::MAX), [2, 3, 1, 4, 0]);
+        let mut order = ProbeOrder::new(&centroids, &query);
+        assert_eq!(list_partitions(&mut order, 0..2), [2, 3]);
+        assert_eq!(list_partitions(&mut order, 0..usize::MAX), [2, 3, 1, 4, 0]);
+    }
+
+    #[test]
+    fn rounds_list_each_partition_once() {
+        let centroids = Centroids::new((0..100).rev().map(|it| it as f32).collect(), 1);
+        let query = Query::new(vec![0.0], Metric::L2).unwrap();
+        let mut order = ProbeOrder::new(&centroids, &query);
+        let rounds = [0..4, 4..8, 8..64, 64..128, 128..256];
+        let partitions = rounds.map(|positions| list_partitions(&mut order, positions)).concat();
+        assert_eq!(partitions, Vec::from_iter((0..100).rev()));
     }
 }

@@ -14,7 +14,7 @@ use crate::ENGINE_ADVICE;
 pub(crate) const MAX_DIMENSION: usize = 1 << 16;
 
 /// A top-level column of fixed-size lists of floats.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct VectorColumn {
     /// In the table's schema.
     pub index: usize,
@@ -23,15 +23,20 @@ pub struct VectorColumn {
 }
 
 impl VectorColumn {
-    /// The column with `name`, or else the only vector column of `dimension`.
-    pub fn find_in_schema(schema: &Schema, name: Option<&str>, dimension: usize) -> Result<Self> {
-        let describe_column = |index: usize| match schema.field(index).data_type() {
+    /// `None` unless `schema` has a vector column at `index`.
+    pub fn describe_field(schema: &Schema, index: usize) -> Option<Self> {
+        match schema.fields().get(index)?.data_type() {
             DataType::FixedSizeList(element, size) if element.data_type().is_floating() => {
                 let element_bytes = element.data_type().primitive_width()?;
                 Some(Self { index, dimension: *size as usize, element_bytes })
             }
             _ => None,
-        };
+        }
+    }
+
+    /// The column with `name`, or else the only vector column of `dimension`.
+    pub fn find_in_schema(schema: &Schema, name: Option<&str>, dimension: usize) -> Result<Self> {
+        let describe_column = |index: usize| Self::describe_field(schema, index);
         let column = match name {
             Some(name) => {
                 let Some((index, field)) = schema.fields().find(name) else {

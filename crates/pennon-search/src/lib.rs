@@ -2,14 +2,19 @@
 //! I/O and knows no table versions.
 
 mod centroids;
+mod clamping;
 mod column;
+mod entries;
 mod filter;
 mod query;
+mod rotation;
+mod sign_codes;
 mod top_k;
 mod vectors;
 
-pub use centroids::Centroids;
+pub use centroids::{Centroids, Probe, ProbeOrder};
 pub use column::{VectorColumn, convert_to_floats};
+pub use entries::{CandidateSink, EntryBlock};
 pub use filter::{ColumnPath, ColumnValues, Filter};
 pub use query::{Metric, Query};
 pub use top_k::{Neighbor, TopK};

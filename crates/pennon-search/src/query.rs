@@ -48,7 +48,7 @@ impl fmt::Display for Metric {
 pub struct Query {
     pub(crate) metric: Metric,
     vector: Vec<f32>,
-    norm: f32,
+    pub(crate) norm: f32,
     /// As an index would store it: of unit length for [`Metric::Cosine`].
     pub(crate) index_vector: Vec<f32>,
     pub(crate) quantized: QuantizedQuery,

@@ -10,12 +10,14 @@ pub struct Neighbor<Id> {
 }
 
 impl<Id: Ord> Ord for Neighbor<Id> {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         self.distance.total_cmp(&other.distance).then_with(|| self.id.cmp(&other.id))
     }
 }
 
 impl<Id: Ord> PartialOrd for Neighbor<Id> {
+    #[inline]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }

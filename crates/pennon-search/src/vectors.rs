@@ -7,6 +7,8 @@ use std::ops::Range;
 
 use lance_linalg::distance::dot_u8::dot_u8;
 
+use pennon_core::prefetch_bytes;
+
 use crate::{Metric, Query};
 
 const MAX_CODE: f64 = u8::MAX as f64;
@@ -23,6 +25,12 @@ impl Quantizer {
     pub fn from_lance_bounds(bounds: Range<f64>) -> Self {
         let step = (bounds.end - bounds.start) / MAX_CODE;
         Self { offset: bounds.start + step / 2.0, step }
+    }
+
+    /// The argument of [`Self::from_lance_bounds`].
+    pub(crate) fn get_bounds(&self) -> Range<f32> {
+        let start = self.offset - self.step / 2.0;
+        start as f32..(start + self.step * MAX_CODE) as f32
     }
 
     /// The codes of `values` over their own range.
@@ -63,6 +71,12 @@ impl QuantizedQuery {
         let (quantizer, codes) = Quantizer::quantize_values(vector);
         let value_sum = vector.iter().copied().map(f64::from).sum();
         Self { quantizer, sums: CodeSums::new(&codes), codes, value_sum }
+    }
+
+    /// The least and the greatest value.
+    pub fn get_bounds(&self) -> Range<f32> {
+        let Quantizer { offset, step } = self.quantizer;
+        offset as f32..(offset + step * MAX_CODE) as f32
     }
 
     /// The constant of the distance to a vector with the codes `c`, and the weights of the sum of `c`,
@@ -107,35 +121,64 @@ impl Vectors {
         }
     }
 
-    /// Calls `visit` with each of `indexes` and an estimate of that vector's distance. The vectors
-    /// must have the query's dimension, and be those of an index with its metric.
-    #[inline]
-    pub fn estimate_distances(
-        &self,
-        query: &Query,
-        indexes: Range<usize>,
-        mut visit: impl FnMut(usize, f32),
-    ) {
-        let dimension = query.index_vector.len();
-        let value_range = indexes.start * dimension..indexes.end * dimension;
+    /// The vectors must have the query's dimension, and be those of an index with its metric.
+    pub(crate) fn create_estimator<'a>(&'a self, query: &'a Query) -> Estimator<'a> {
+        let weights = match self {
+            Self::Floats(_) => [0.0; 4],
+            Self::Codes { quantizer, .. } => {
+                query.quantized.compute_weights(query.metric, *quantizer)
+            }
+        };
+        Estimator { vectors: self, query, weights }
+    }
+
+    /// Replaces the contents of `residual` by the vector at `index`, less `origin`.
+    pub(crate) fn decode_residual(&self, index: usize, origin: &[f32], residual: &mut Vec<f32>) {
+        residual.clear();
         match self {
             Self::Floats(values) => {
-                for (index, vector) in indexes.zip(values[value_range].chunks_exact(dimension)) {
-                    visit(index, query.compute_index_distance(vector));
-                }
+                let values = &values[index * origin.len()..];
+                residual.extend(values.iter().zip(origin).map(|(value, origin)| value - origin));
             }
-            Self::Codes { quantizer, codes, sums } => {
-                let [constant, sum_weight, square_weight, product_weight] =
-                    query.quantized.compute_weights(query.metric, *quantizer);
-                let vectors =
-                    codes[value_range].chunks_exact(dimension).zip(&sums[indexes.clone()]);
-                for (index, (codes, sums)) in indexes.zip(vectors) {
-                    let distance = constant
-                        + sum_weight * f64::from(sums.sum)
-                        + square_weight * f64::from(sums.square_sum)
-                        + product_weight * f64::from(dot_u8(codes, &query.quantized.codes));
-                    visit(index, distance as f32);
-                }
+            Self::Codes { quantizer, codes, .. } => {
+                let (offset, step) = (quantizer.offset as f32, quantizer.step as f32);
+                let codes = codes[index * origin.len()..].iter().zip(origin);
+                residual
+                    .extend(codes.map(|(code, origin)| offset - origin + step * f32::from(*code)));
+            }
+        }
+    }
+}
+
+pub(crate) struct Estimator<'a> {
+    vectors: &'a Vectors,
+    query: &'a Query,
+    weights: [f64; 4],
+}
+
+impl Estimator<'_> {
+    /// The CPU does not prefetch the vectors that sign codes select, since they are scattered.
+    pub fn prefetch_vector(&self, index: usize) {
+        let dimension = self.query.index_vector.len();
+        if let Vectors::Codes { codes, .. } = self.vectors {
+            prefetch_bytes(&codes[index * dimension..][..dimension]);
+        }
+    }
+
+    #[inline]
+    pub fn estimate_distance(&self, index: usize) -> f32 {
+        let dimension = self.query.index_vector.len();
+        let value_range = index * dimension..(index + 1) * dimension;
+        match self.vectors {
+            Vectors::Floats(values) => self.query.compute_index_distance(&values[value_range]),
+            Vectors::Codes { codes, sums, .. } => {
+                let [constant, sum_weight, square_weight, product_weight] = self.weights;
+                let product = dot_u8(&codes[value_range], &self.query.quantized.codes);
+                let distance = constant
+                    + sum_weight * f64::from(sums[index].sum)
+                    + square_weight * f64::from(sums[index].square_sum)
+                    + product_weight * f64::from(product);
+                distance as f32
             }
         }
     }
@@ -169,17 +212,15 @@ mod tests {
             let quantized =
                 Vectors::from_codes(Quantizer::from_lance_bounds(min..max), codes, DIMENSION);
             for vectors in [quantized, Vectors::Floats(values.clone())] {
-                let mut visit_count = 0;
-                vectors.estimate_distances(&query, 3..50, |index, estimate| {
-                    let expected =
-                        query.compute_distance(&values[index * DIMENSION..][..DIMENSION]);
+                let estimator = vectors.create_estimator(&query);
+                for (index, vector) in values.chunks_exact(DIMENSION).enumerate() {
+                    let (estimate, expected) =
+                        (estimator.estimate_distance(index), query.compute_distance(vector));
                     assert!(
                         (estimate / expected - 1.0).abs() < 0.01,
                         "{metric}: {estimate}, {expected}"
                     );
-                    visit_count += 1;
-                });
-                assert_eq!(visit_count, 47);
+                }
             }
         }
     }
@@ -187,9 +228,7 @@ mod tests {
     #[test]
     fn constant_vectors_have_exact_estimates() {
         let query = Query::new(vec![2.0; 4], Metric::L2).unwrap();
-        let mut estimates = Vec::new();
-        Vectors::quantize_floats(&[5.0; 4], 4)
-            .estimate_distances(&query, 0..1, |_, it| estimates.push(it));
-        assert_eq!(estimates, [36.0]);
+        let vectors = Vectors::quantize_floats(&[5.0; 4], 4);
+        assert_eq!(vectors.create_estimator(&query).estimate_distance(0), 36.0);
     }
 }

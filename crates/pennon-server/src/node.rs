@@ -216,6 +216,7 @@ impl Node {
             tables.clone(),
             writer.clone(),
             files.clone(),
+            searcher.clone(),
             index_queue.clone(),
         );
         let compactor = Arc::new(Compactor {

@@ -1,10 +1,5 @@
-# expected-failure: strict
 # needs: cluster
-"""A Lance client replaces an index without a lease, after the indexer has added a segment to it.
-
-Cause: Lance finds a conflict between two commits to one index name. Hiding the indexer's commit
-would leave its segment beside the new one, and searches would return rows twice.
-"""
+"""A Lance client replaces an index without a lease, after the indexer has added a segment to it."""
 
 import os
 import subprocess
@@ -28,4 +23,9 @@ try:
     error, _ = attempt(lambda: dataset.create_scalar_index("id", "BTREE", replace=True))
 finally:
     indexer.kill()
-finish(not isinstance(error, Exception), "the rebuild commits", error)
+segment_count = table.list_indexes()[0].segment_count
+finish(
+    not isinstance(error, Exception) and segment_count == 1,
+    "the rebuild commits, as the only segment",
+    (error, segment_count),
+)

@@ -1,18 +1,21 @@
 //! The commit of an index segment that was built from an earlier version.
 
 use bytes::Bytes;
-use lance_table::format::pb::transaction::{CreateIndex, Operation};
 use pennon_core::{
     CoverageTracker, FragmentId, Index, Intent, Result, TableState, TransactionId, ensure, error,
 };
 use roaring::RoaringBitmap;
 use uuid::Uuid;
 
-use super::{ParsedManifest, TableSource, files::check_index_files};
+use super::{
+    ParsedManifest, TableSource,
+    files::check_index_files,
+    unseen_segments::{build_index_operation, build_index_upkeep_commit},
+};
 use crate::{
     DECODED_MANIFEST_FACTOR,
     definition::decode_definition,
-    index::{build_index_message, translate_index},
+    index::translate_index,
     index_summary::{
         build_index_commit, count_live_rows, is_system_index, list_requests, set_request,
     },
@@ -20,7 +23,7 @@ use crate::{
 
 /// A new segment whose files exist.
 pub struct BuiltSegment {
-    segment: Index,
+    pub segment: Index,
     replaced_uuids: Vec<Uuid>,
     /// Whether it was built as the only segment of its index.
     pub is_complete: bool,
@@ -112,14 +115,14 @@ impl BuiltSegment {
 
         let is_requested = dependencies.1.is_some();
         let is_empty = |ids: &RoaringBitmap| count_live_rows(head, ids) == 0;
-        let (removed, mut indices): (Vec<_>, Vec<_>) =
-            head.indices.iter().cloned().partition(|old| {
-                old.name == name
-                    && (is_requested
-                        || self.is_complete
-                        || self.replaced_uuids.contains(&old.uuid)
-                        || old.fragment_ids.as_ref().is_some_and(is_empty))
-            });
+        let mut indices = Vec::clone(&head.indices);
+        indices.retain(|old| {
+            old.name != name
+                || !(is_requested
+                    || self.is_complete
+                    || self.replaced_uuids.contains(&old.uuid)
+                    || old.fragment_ids.as_ref().is_some_and(is_empty))
+        });
         let is_disjoint = |old: &Index| {
             old.name != name
                 || old.fragment_ids.as_ref().is_some_and(|it| it.is_disjoint(&live_ids))
@@ -129,15 +132,12 @@ impl BuiltSegment {
             Conflict,
             "another segment of index {name:?} covers a fragment of the new one"
         );
-        let operation = Operation::CreateIndex(CreateIndex {
-            new_indices: vec![build_index_message(head, &segment)?],
-            removed_indices: (removed.iter().map(|old| build_index_message(head, old)))
-                .collect::<Result<_>>()?,
-        });
         indices.push(segment);
-        let definition =
-            is_requested.then(|| set_request(&head.definition, name, None)).transpose()?;
-        let definition = definition.map(|(definition, _)| definition);
-        Ok(build_index_commit(head, transaction_id, operation, definition, Some(indices)))
+        if !is_requested {
+            return build_index_upkeep_commit(head, transaction_id, indices);
+        }
+        let operation = build_index_operation(head, &indices)?;
+        let (definition, _) = set_request(&head.definition, name, None)?;
+        Ok(build_index_commit(head, transaction_id, operation, Some(definition), Some(indices)))
     }
 }

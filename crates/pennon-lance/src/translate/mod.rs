@@ -18,6 +18,7 @@ mod permissions;
 mod rebase;
 mod reused_versions;
 mod rewritten_fragments;
+mod unseen_segments;
 
 use std::sync::Arc;
 
@@ -31,11 +32,12 @@ pub use history::{HistoryTranslator, build_registered_transaction_id, recount_ro
 pub use keys::check_unique_keys;
 pub(crate) use parse::ParsedManifest;
 use pennon_core::{
-    DataFile, DeletedRow, FragmentId, Intent, KeyList, Result, TableState, Version, ensure, error,
-    format_key, layout::FileNamer,
+    DataFile, DeletedRow, FragmentId, Index, Intent, KeyList, Result, TableState, Version, ensure,
+    error, format_key, layout::FileNamer,
 };
 pub use permissions::{check_data_replacement, check_overwrite_read_version};
 pub use rebase::{RowTransaction, translate_row_transaction};
+pub use unseen_segments::{build_index_upkeep_commit, is_index_upkeep};
 
 use self::{
     change::{check_distinct_files, check_row_ids, compute_change, is_backfill, list_deleted_rows},
@@ -63,7 +65,7 @@ pub trait TableSource: FileSource {
     async fn read_object(&self, path: &str) -> Result<Bytes>;
     /// The store must confirm that the object exists: a cache may hold one that cleanup has deleted.
     async fn get_object_size(&self, path: &str) -> Result<u64>;
-    /// The state of a version that a commit restores. Its files must stay until the commit ends.
+    /// The state of a version that a commit restores or has read. Its files must stay until the commit ends.
     async fn retain_table_state(&self, version: Version) -> Result<TableState>;
     /// Called before an allocation that grows with the commit, and lasts as long as this source.
     async fn reserve_memory(&self, size_bytes: u64) -> Result<()>;
@@ -105,6 +107,9 @@ pub struct TranslatedCommit {
     /// Whether the client's manifest lacks the primary key or the row ids of the committed one, which
     /// it can load.
     pub needs_reload: bool,
+    /// If set, the manifest has segments that its client has not seen. The caller must then commit these
+    /// with [`build_index_upkeep_commit`] instead of `intent`, and report that the version exists.
+    pub corrected_indices: Option<Vec<Index>>,
     /// The rows that may have one of `new_keys`.
     released_rows: ReleasedRows,
 }
@@ -283,12 +288,16 @@ pub async fn translate_manifest(
     let keeps_other_rows = written.fragment_ids.len() < state.fragments.len();
     let dependency_version =
         permissions.find_dependency_version(&base, &state, manifest.is_writer_gap_aware())?;
+    let corrected_indices = (permissions.index_change)
+        .remove_unseen_segments(permissions.read_version, &state, source.as_ref())
+        .await?;
     let (parent_version, transaction) = (parent.version, manifest.transaction);
     Ok(TranslatedCommit {
         intent: Intent::Lance { parent_version, change, transaction, is_row_level },
         dependency_version,
         is_edit: permissions.is_edit(),
         needs_reload,
+        corrected_indices,
         new_keys: if keeps_other_rows { written.keys } else { KeyList::default() },
         released_rows: ReleasedRows::AbsentFrom { state, read_fragment_ids: written.fragment_ids },
     })

@@ -15,6 +15,7 @@ use pennon_core::{
 };
 use prost::Message;
 
+use super::unseen_segments::IndexChange;
 use super::{
     TableSource, file_fields::collect_field_ids, fragments::find_message,
     rewritten_fragments::find_changed_fragment,
@@ -39,7 +40,8 @@ pub(super) enum Base {
 #[derive(Default)]
 pub(super) struct Permissions {
     pub base: Base,
-    read_version: Version,
+    pub read_version: Version,
+    pub index_change: IndexChange,
     operation_name: &'static str,
     data_file_paths: HashSet<String>,
     deletion_file_ids: HashSet<u64>,
@@ -139,6 +141,10 @@ impl Permissions {
                 "Rewrite"
             }
             Operation::CreateIndex(create) => {
+                for index in create.new_indices.iter().chain(&create.removed_indices) {
+                    self.index_change.record_segment(&index.name, &index.uuid);
+                }
+                self.index_change.is_alone = true;
                 self.allow_indices(create.new_indices.into_iter().map(|index| index.uuid));
                 "CreateIndex"
             }
@@ -204,7 +210,13 @@ impl Permissions {
             Some(Action::ConfigUpdate(_)) => {
                 (self.can_change_schema, self.can_change_config) = (true, true)
             }
-            Some(Action::AddIndexSegment(add)) => self.allow_indices([add.uuid]),
+            Some(Action::AddIndexSegment(add)) => {
+                self.index_change.record_segment(&add.name, &add.uuid);
+                self.allow_indices([add.uuid])
+            }
+            Some(Action::RemoveIndexSegment(remove)) => {
+                self.index_change.record_segment(&remove.name, &remove.uuid)
+            }
             Some(Action::ResetTable(_)) => self.base = Base::Empty,
             Some(
                 Action::AddBase(_) | Action::AddOverlays(_) | Action::UpdateCompactedSsTables(_),

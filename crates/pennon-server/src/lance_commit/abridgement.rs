@@ -11,9 +11,12 @@
 
 use std::collections::HashSet;
 
-use pennon_core::{TableState, Version};
+use pennon_core::{Result, TableId, TableState, Version};
+use pennon_lance::is_index_upkeep;
 use pennon_proto::catalog::{OperationKind, VersionInfo};
 use serde::{Deserialize, Serialize};
+
+use crate::tables::TableRegistry;
 
 /// The manifests that a committing client reads in a second.
 pub(super) const CATCH_UP_VERSIONS_PER_S: f64 = 500.0;
@@ -40,6 +43,8 @@ pub struct Abridgement {
     pub head_version: Version,
     pub is_second_pass: bool,
     omits_compactions: bool,
+    /// Whether it omits the indexer's commits too.
+    omits_upkeep: bool,
 }
 
 fn is_row_write(operation: OperationKind) -> bool {
@@ -56,13 +61,18 @@ impl Abridgement {
     }
 
     /// For the commit of an index. It omits compactions too, and starts below `head_version`.
-    pub(super) fn omit_compactions(known_version: Version, head_version: Version) -> Self {
+    pub(super) fn omit_compactions(
+        known_version: Version,
+        head_version: Version,
+        omits_upkeep: bool,
+    ) -> Self {
         let end_version = Some(head_version);
         Self {
             known_version,
             end_version,
             head_version,
             omits_compactions: true,
+            omits_upkeep,
             ..Self::default()
         }
     }
@@ -85,6 +95,25 @@ impl Abridgement {
         {
             (self.end_version, self.head_version) = (Some(last_version), head_version);
         }
+    }
+
+    /// Call this before [`Self::filter_versions`], which then treats the indexer's commits as compactions.
+    pub async fn mark_index_upkeep(
+        &self,
+        tables: &TableRegistry,
+        table_id: TableId,
+        versions: &mut [VersionInfo],
+    ) -> Result<()> {
+        for info in versions.iter_mut().filter(|_| self.omits_upkeep) {
+            if info.operation == OperationKind::Lance
+                && info.version > self.known_version
+                && let delta = tables.open_delta(table_id, info.version).await?
+                && delta.find_loaded_delta().is_some_and(is_index_upkeep)
+            {
+                info.operation = OperationKind::Compaction;
+            }
+        }
+        Ok(())
     }
 
     /// Keeps the versions that the current pass lists. `head` is the state of `head_version`.

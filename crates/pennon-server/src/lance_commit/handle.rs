@@ -16,6 +16,7 @@ use std::{
 
 use parking_lot::Mutex;
 use pennon_core::{TableId, Version};
+use pennon_lance::IvfFiles;
 use pennon_transport::run_detached;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -27,7 +28,7 @@ use super::{
     },
     commit_lock::{Activity, CommitLock, Holder},
     gaps::{GaplessListing, PassedGaps},
-    index_builds::hide_head_compaction,
+    index_builds::hide_head_upkeep,
     lock_queue::LockRequest,
     peer::{PeerRequest, send_request},
 };
@@ -149,6 +150,9 @@ struct HandleState {
     /// The recent completions of multipart uploads, by the hash of their requests.
     upload_completions: VecDeque<(blake3::Hash, Arc<tokio::sync::Mutex<UploadCompletion>>)>,
     known_version: Option<Version>,
+    /// That at the first attempt to commit an index. After a lost race, Lance opens the winner's manifest
+    /// only to see whose it is.
+    index_base_version: Option<Version>,
     /// Whether the handle has begun a commit since its last commit lock ended.
     has_begun_commit: bool,
     /// Since the last commit.
@@ -316,28 +320,37 @@ impl Handle {
 
     /// Lance refuses to commit an index after a compaction of its fragments, although the index would
     /// only not cover their successors. So a handle that has uploaded only an index sees no compaction.
+    ///
+    /// Nor does it see the indexer's commits, whose segments the translation resolves. The exception is
+    /// a vector index: Lance panics instead of writing a manifest in which two of its segments overlap.
     async fn abridge_for_index_commit(&self, committer: &LanceCommitter) -> Option<Abridgement> {
-        let known_version = {
-            let state = self.state.lock();
+        let (known_version, omits_upkeep) = {
+            let state = &mut *self.state.lock();
             let is_transaction = |key: &str| key.rsplit('/').nth(1) == Some("_transactions");
             let mut keys =
                 state.uncommitted_keys.iter().filter(|key| !is_transaction(key)).peekable();
             let is_index_commit = keys.peek().is_some() && keys.all(|key| is_index_file(key));
-            state.known_version.filter(|_| is_index_commit)?
+            let is_vector_index = |key: &String| key.ends_with(IvfFiles::MODEL_FILE_NAME);
+            let omits_upkeep = !state.uncommitted_keys.iter().any(is_vector_index);
+            let known_version = state.known_version.filter(|_| is_index_commit)?;
+            (
+                known_version.min(*state.index_base_version.get_or_insert(known_version)),
+                omits_upkeep,
+            )
         };
         let table = committer.tables.get_table(self.table_id)?;
-        let is_compacted = table.read_history(|history| {
-            known_version < history.get_oldest_version()
-                || history.iter_relocations_after(known_version).next().is_some()
-        });
-        if !is_compacted {
+        let history = table.get_history();
+        let may_conflict = history.iter_relocations_after(known_version).next().is_some()
+            || (history.get_state(known_version))
+                .is_none_or(|known| omits_upkeep && known.indices != history.get_head().indices);
+        if !may_conflict {
             return None;
         }
-        let head_version = hide_head_compaction(committer, self.table_id).await.ok()?;
+        let head_version = hide_head_upkeep(committer, self.table_id).await.ok()?;
         let mut state = self.state.lock();
         state.has_begun_commit = true;
         state.abridgement_end_version = state.abridgement_end_version.max(head_version);
-        Some(Abridgement::omit_compactions(known_version, head_version))
+        Some(Abridgement::omit_compactions(known_version, head_version, omits_upkeep))
     }
 
     pub fn record_first_page(&self, listing: GaplessListing) {
@@ -400,6 +413,7 @@ impl Handle {
         }
         (state.failed_attempt_count, state.has_begun_commit) = (0, false);
         (state.has_uploaded_deletions, state.data_read_times) = (false, None);
+        state.index_base_version = None;
         state.lock.take().inspect(|lock| lock.end());
     }
 

@@ -7,13 +7,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use pennon_core::{
-    CommitRequest, ErrorKind, IndexRequest, IndexSummary, Intent, Result, TableId, TableInfo,
-    TableState, TransactionId, Version, ensure, error,
+    CommitRequest, ErrorKind, Index, IndexRequest, IndexSummary, Intent, Result, TableId,
+    TableInfo, TableState, TransactionId, Version, ensure, error,
 };
 use pennon_lance::{
     BuiltSegment, build_empty_commit, build_index_drop_commit, build_index_request_commit,
-    may_have_indexes,
+    is_index_upkeep, may_have_indexes,
 };
 use pennon_proto::{
     catalog::{Command, LeaseKind},
@@ -37,6 +38,7 @@ const MAX_ATTEMPT_COUNT: usize = 16;
 const MAX_CLAIM_TABLE_COUNT: usize = 1024;
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(20);
 const FEED_TIMEOUT: Duration = Duration::from_secs(5);
+const PRELOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const LEASE_INTERVAL: Duration = Duration::from_secs(30);
 const LEASE_DURATION_S: u64 = 75;
 
@@ -157,6 +159,7 @@ pub async fn commit_built_segment(
         let table = committer.tables.open_table(build.id.table_id).await?;
         let source = CommitSource::open(&committer, &table, true).await?;
         let segment = BuiltSegment::parse(&build.base, &manifest, source.as_ref()).await?;
+        preload_segment(&committer, table.get_id(), &segment.segment).await;
         let name = segment.get_index_name();
         let is_rebuild = segment.is_complete && committer.index_queue.is_rebuild(build.id);
         let build_intent = |transaction_id| {
@@ -195,6 +198,18 @@ pub async fn commit_built_segment(
         ErrorKind::Conflict => error!(InvalidInput, "{}", error.message),
         _ => error,
     })
+}
+
+/// Lets the nodes that search the table load `segment` before its commit. Compaction then merges the
+/// fragments of the replaced segments at once, and those segments could not stand in for the outputs.
+async fn preload_segment(committer: &Arc<LanceCommitter>, table_id: TableId, segment: &Index) {
+    let send_to_node = |node_id| {
+        let request = PeerRequest::PreloadSegment { table_id, segment: segment.clone() };
+        Box::pin(send_request(committer, node_id, request))
+    };
+    let node_ids = committer.cluster.list_replicas(table_id, None);
+    // A node that fails or is late loads the segment at its first use.
+    timeout(PRELOAD_TIMEOUT, join_all(node_ids.into_iter().map(send_to_node))).await.ok();
 }
 
 fn is_same_index(left: &TableState, right: &TableState, name: &str) -> bool {
@@ -251,9 +266,9 @@ pub(super) async fn commit_index_change(
     committer.commit_on_head(&table, build_intent).await.map(drop)
 }
 
-/// A listing cannot omit the head, so this commits an empty version if the head is a compaction.
-/// The caller holds the commit lock. Returns the head's version.
-pub(super) async fn hide_head_compaction(
+/// A listing cannot omit the head, so this commits an empty version if the head is a compaction or an
+/// indexer's commit. The caller holds the commit lock. Returns the head's version.
+pub(super) async fn hide_head_upkeep(
     committer: &LanceCommitter,
     table_id: TableId,
 ) -> Result<Version> {
@@ -262,7 +277,7 @@ pub(super) async fn hide_head_compaction(
     catalog.pass_read_barrier().await?;
     let head = table.get_head();
     let delta = table.read_history(|history| history.get_delta(head.version));
-    if delta.is_some_and(|delta| !delta.is_relocation()) {
+    if delta.is_some_and(|delta| !delta.is_relocation() && !is_index_upkeep(&delta)) {
         return Ok(head.version);
     }
     let transaction_id = catalog.new_transaction_id();

@@ -36,7 +36,7 @@ pub use self::{
 };
 use crate::{
     cluster::ClusterView, lance_files::GeneratedFiles, pages::PageStore, runtime::NodeRuntime,
-    tables::TableRegistry, write::Writer,
+    search::Searcher, tables::TableRegistry, write::Writer,
 };
 
 pub struct LanceCommitter {
@@ -46,6 +46,7 @@ pub struct LanceCommitter {
     tables: Arc<TableRegistry>,
     writer: Arc<Writer>,
     files: Arc<GeneratedFiles>,
+    searcher: Arc<Searcher>,
     /// The writers that use this node's gateway.
     pub handles: handle::HandleRegistry,
     pub index_queue: Arc<IndexQueue>,
@@ -58,6 +59,7 @@ pub struct LanceCommitter {
 }
 
 impl LanceCommitter {
+    #[expect(clippy::too_many_arguments)]
     pub fn new(
         cluster: Arc<ClusterView>,
         runtime: Arc<NodeRuntime>,
@@ -65,6 +67,7 @@ impl LanceCommitter {
         tables: Arc<TableRegistry>,
         writer: Arc<Writer>,
         files: Arc<GeneratedFiles>,
+        searcher: Arc<Searcher>,
         index_queue: Arc<IndexQueue>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -74,6 +77,7 @@ impl LanceCommitter {
             tables,
             writer,
             files,
+            searcher,
             index_queue,
             handles: Default::default(),
             staged_commits: Default::default(),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use pennon_core::{IndexRequest, NodeId, Result, TableId, Version, error};
+use pennon_core::{Index, IndexRequest, NodeId, Result, TableId, Version, error};
 use pennon_transport::{Body, decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,11 @@ pub(super) enum PeerRequest {
         name: String,
         request: Option<IndexRequest>,
     },
+    /// See [`crate::search::Searcher::preload_segment`].
+    PreloadSegment {
+        table_id: TableId,
+        segment: Index,
+    },
 }
 
 pub async fn handle_peer_request(committer: &Arc<LanceCommitter>, body: Bytes) -> Result<Body> {
@@ -95,6 +100,9 @@ async fn execute_request(
         }
         PeerRequest::ChangeIndex { table_id, name, request } => {
             Box::pin(commit_index_change(committer, table_id, &name, request)).await?;
+        }
+        PeerRequest::PreloadSegment { table_id, segment } => {
+            committer.searcher.preload_segment(table_id, segment).await?
         }
         PeerRequest::FinishCommit { key, outcome } => {
             committer.staged_commits.finish_commit(&key, outcome)

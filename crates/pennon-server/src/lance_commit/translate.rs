@@ -11,7 +11,8 @@ use pennon_core::{
     TransactionId, Version, ensure,
 };
 use pennon_lance::{
-    RowTransaction, TranslatedCommit, translate_manifest, translate_row_transaction,
+    RowTransaction, TranslatedCommit, build_index_upkeep_commit, translate_manifest,
+    translate_row_transaction,
 };
 use pennon_proto::catalog::VersionRange;
 use pennon_proto::service::{RowSelector, VersionSelector};
@@ -51,6 +52,13 @@ pub(super) async fn prepare_staged_manifest(
             {
                 check_retained_versions(&source.committer, table_id, read_version, parent.version)
                     .await?;
+            }
+            if let Some(indices) = commit.corrected_indices.clone() {
+                let catalog = &source.committer.cluster.catalog;
+                let transaction_id = catalog.new_transaction_id();
+                let intent = build_index_upkeep_commit(&parent, transaction_id, indices)?;
+                catalog.commit(CommitRequest { transaction_id, table_id, intent }).await?;
+                check_next_version(version, version)?;
             }
             let mut key_check = check_new_keys(&source, &commit).await;
             // Lance redoes a `merge_insert` only if the schema of its own handle declares the key.

@@ -51,7 +51,7 @@ pub use self::{
     row_extent::{RowExtent, UNCOMMITTED_ROW, estimate_row_bytes},
     row_load::LoadUnit,
     row_pages::{LoadOptions, RowReference, RowSource, measure_chunk},
-    schemas::{SchemaCache, SchemaSlot, Schemas},
+    schemas::{NamedProjection, SchemaCache, SchemaSlot, Schemas},
     upload_fill::{UploadContents, UploadPart},
 };
 use crate::{cluster::ClusterView, runtime::NodeRuntime};

@@ -30,10 +30,7 @@ impl LowPriorityThreads {
         let runtime = Builder::new_multi_thread()
             .worker_threads(thread_count)
             .thread_name(name)
-            .on_thread_start(move || {
-                lower_thread_priority(niceness);
-                disable_wakeup_preemption();
-            })
+            .on_thread_start(move || set_low_priority(niceness))
             .enable_all()
             .build()
             .map_err(|cause| error!(Internal, "cannot start the {name} threads: {cause}"))?;
@@ -122,7 +119,11 @@ pub(super) async fn join_task<T>(
 
 /// Lets the threads that answer small fetches go before the calling thread.
 pub(super) fn yield_to_fetches() {
-    lower_thread_priority(NICENESS);
+    set_low_priority(NICENESS);
+}
+
+pub fn set_low_priority(niceness: i32) {
+    lower_thread_priority(niceness);
     disable_wakeup_preemption();
 }
 

@@ -20,7 +20,7 @@ use pennon_core::Result;
 
 pub(crate) use self::event_loop::EventLoop;
 pub use self::{
-    background::{BackgroundRuntime, LowPriorityThreads},
+    background::{BackgroundRuntime, LowPriorityThreads, set_low_priority},
     failures::{FailureLog, catch_panic},
     growing_reservation::GrowingReservation,
     memory_budget::{MemoryBudget, MemoryClass, Reservation, TrackedMemory, read_resident_bytes},

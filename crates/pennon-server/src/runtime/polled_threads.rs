@@ -58,24 +58,33 @@ impl Drop for RunningTask {
     }
 }
 
-pub struct PolledThreads(Vec<(EventLoop, Arc<ThreadLoad>)>);
+pub struct PolledThreads {
+    threads: Vec<(EventLoop, Arc<ThreadLoad>)>,
+    target_task_count: usize,
+}
 
 impl PolledThreads {
     /// `initialize` runs on each thread before any task.
     pub fn start(name: &str, core_count: usize, initialize: fn()) -> Result<Self> {
         let thread_count = core_count.div_ceil(CORES_PER_THREAD).clamp(2, MAX_THREAD_COUNT);
-        let start_thread = |_| {
-            let (thread, load) =
-                (EventLoop::start(name, initialize)?, Arc::<ThreadLoad>::default());
+        let Self { threads, .. } = Self::start_unpolled(name, thread_count, initialize)?;
+        for (thread, load) in &threads {
             thread.handle.spawn(adapt_polling(load.clone()));
-            Ok((thread, load))
-        };
-        (0..thread_count).map(start_thread).collect::<Result<_>>().map(Self)
+        }
+        Ok(Self { threads, target_task_count: TARGET_TASK_COUNT })
+    }
+
+    /// For tasks that mostly compute. Each goes to the first idle thread, whose CPU caches are warm,
+    /// and wakes no other.
+    pub fn start_unpolled(name: &str, thread_count: usize, initialize: fn()) -> Result<Self> {
+        let start_thread = |_| Ok((EventLoop::start(name, initialize)?, Arc::default()));
+        let threads = (0..thread_count).map(start_thread).collect::<Result<_>>()?;
+        Ok(Self { threads, target_task_count: 1 })
     }
 
     /// The thread that is active at any load.
     pub fn get_first_handle(&self) -> &Handle {
-        &self.0[0].0.handle
+        &self.threads[0].0.handle
     }
 
     /// Starts `task` at once. It continues if the returned future is dropped.
@@ -105,8 +114,8 @@ impl PolledThreads {
     ) -> (&Handle, impl Future<Output = F::Output> + use<F>) {
         // Of several equal minima, the first is returned.
         let get_rank =
-            |load: &ThreadLoad| load.running_count.load(Relaxed).max(TARGET_TASK_COUNT - 1);
-        let threads = self.0.iter();
+            |load: &ThreadLoad| load.running_count.load(Relaxed).max(self.target_task_count - 1);
+        let threads = self.threads.iter();
         let (thread, load) = threads.min_by_key(|it| get_rank(&it.1)).expect("there is a thread");
         load.running_count.fetch_add(1, Relaxed);
         let running_task = RunningTask { load: load.clone(), started_at: Instant::now() };

@@ -170,6 +170,11 @@ impl SearchCache {
         self.entries.get(&key).map(|entry| self.record_use(entry))
     }
 
+    /// As [`Self::get`], but it does not count as a use.
+    pub fn peek<T>(&self, key: CacheKey) -> Option<Cached<T>> {
+        self.entries.peek(&key).map(|entry| Cached(entry, PhantomData))
+    }
+
     pub fn remove(&self, key: CacheKey) {
         self.entries.remove(&key);
     }

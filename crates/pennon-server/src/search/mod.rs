@@ -7,9 +7,11 @@
 mod cache;
 mod fragment_blocks;
 mod matching_rows;
+mod nearest_rows;
 mod pinned_table;
 mod plan;
 mod ranking;
+mod scan;
 mod segment;
 mod selection;
 mod uncovered_rows;
@@ -19,7 +21,9 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use foldhash::HashSet;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use pennon_core::{ErrorKind, NodeId, Result, RowId, TableId, Version, ensure, error};
 use pennon_proto::{
@@ -33,18 +37,19 @@ use tokio::{sync::Semaphore, time::timeout};
 pub use self::matching_rows::MatchingRows;
 use self::{
     cache::{CacheKey, SearchCache},
+    nearest_rows::{NearestRows, encode_hit_rows},
     pinned_table::PinnedTable,
     plan::Plan,
-    selection::Selection,
+    selection::{Matches, Selection},
 };
 use crate::{
     CacheConfig,
     cluster::{ClusterView, confirm_drop},
-    fetch::{FetchOrigin, Fetcher},
+    fetch::Fetcher,
     pages::PageStore,
     runtime::{
-        InStage, LowPriorityThreads, NodeRuntime, RequestKind, RequestTrace, Stage,
-        count_usable_cores, rpc_threads,
+        InStage, LowPriorityThreads, NodeRuntime, PolledThreads, RequestKind, RequestTrace, Stage,
+        count_usable_cores, rpc_threads, set_low_priority,
     },
     tables::TableRegistry,
 };
@@ -70,6 +75,14 @@ pub struct SearchHits {
     /// Reads them, nearest first, at the version of the search.
     pub fetch: FetchRequest,
     pub distances: Vec<f32>,
+    /// With the requested columns, if the search has kept them.
+    rows: Option<Vec<(RowId, Bytes)>>,
+}
+
+struct SearchThreads {
+    searches: PolledThreads,
+    /// They load segments and assign rows, which takes milliseconds at a time.
+    loads: LowPriorityThreads,
 }
 
 pub struct Searcher {
@@ -81,7 +94,7 @@ pub struct Searcher {
     cache: Arc<SearchCache>,
     thread_count: usize,
     /// The first search starts them.
-    threads: OnceLock<Result<LowPriorityThreads>>,
+    threads: OnceLock<Result<SearchThreads>>,
     queued_searches: Semaphore,
     running_searches: Semaphore,
     /// The loads of index entries, the reads ahead of rows, and the assignments of rows to partitions.
@@ -130,7 +143,7 @@ impl Searcher {
         is_from_peer: bool,
     ) -> Result<Body> {
         let build_reply = async |fetcher: Arc<Fetcher>, hits: SearchHits| {
-            let rows = fetcher.answer_fetch(&hits.fetch, FetchOrigin::Client, None).await?;
+            let rows = encode_hit_rows(&fetcher, &hits).await?;
             Ok(SearchReply::encode(&hits.distances, rows))
         };
         match is_from_peer {
@@ -150,7 +163,7 @@ impl Searcher {
             && let Some(hits) = Box::pin(self.forward_search(&replicas, &request)).await
         {
             let reply = Box::pin(build_reply(self.fetcher.clone(), hits?));
-            return self.get_threads()?.run_until_dropped(reply).await;
+            return self.get_threads()?.searches.run_until_dropped(reply).await;
         }
         self.run_local_search(request, build_reply).await
     }
@@ -170,6 +183,7 @@ impl Searcher {
             SearchHits {
                 fetch: FetchRequest { table_id, version, rows, columns, known_schema_hash },
                 distances,
+                rows: None,
             }
         };
         for &node_id in replicas {
@@ -192,17 +206,21 @@ impl Searcher {
             size_of_val(&query.vector[..]) + query.filter.as_ref().map_or(0, String::len);
         let _memory = self.runtime.memory.track(size_bytes);
         let search = move |table: Arc<PinnedTable>| async move {
-            let (row_ids, distances) = match find_nearest_rows(&table, &query).await {
+            let nearest_rows = match find_nearest_rows(&table, &query).await {
                 Err(error) if error.kind == ErrorKind::NotFound => {
                     return Err(table.explain_missing_file(error).await);
                 }
                 rows => rows?,
             };
-            let (version, rows) =
-                (VersionSelector::Pinned(table.state.version), RowSelector::RowIds(row_ids));
-            let fetch =
-                FetchRequest { table_id, version, rows, columns: query.columns, known_schema_hash };
-            build_reply(table.searcher.fetcher.clone(), SearchHits { fetch, distances }).await
+            let (version, columns) = (VersionSelector::Pinned(table.state.version), query.columns);
+            let hits = nearest_rows.into_hits(|rows| FetchRequest {
+                table_id,
+                version,
+                rows,
+                columns,
+                known_schema_hash,
+            });
+            build_reply(table.searcher.fetcher.clone(), hits).await
         };
         let trace = RequestTrace::start(RequestKind::Search, table_id, &self.cluster.catalog);
         trace.run(self.run_on_table(table_id, version, search)).await
@@ -217,7 +235,7 @@ impl Searcher {
     ) -> Result<u64> {
         let count_rows = |table: Arc<PinnedTable>| async move {
             let filter = Filter::parse(&filter, table.source.schemas.codec.get_schema())?;
-            Ok(Selection::new(&table, Some(&filter)).await?.row_count)
+            Ok(Matches::find(&table, &filter).await?.row_count)
         };
         self.run_on_table(table_id, VersionSelector::Pinned(version), count_rows).await
     }
@@ -247,11 +265,11 @@ impl Searcher {
             .in_stage(Stage::Queue)
             .await;
         let (_permit, searcher) = (permit.map_err(|_| refuse("searches"))?, self.clone());
-        let read = Box::pin(async move {
+        let read = FutureExt::boxed(async move {
             let version = table.select_version(version)?;
             read(PinnedTable::open(searcher, table, version).await?).await
         });
-        match timeout(SEARCH_TIMEOUT, self.get_threads()?.run_until_dropped(read))
+        match timeout(SEARCH_TIMEOUT, self.get_threads()?.searches.run_until_dropped(read))
             .in_stage(Stage::Scan)
             .await
         {
@@ -264,22 +282,27 @@ impl Searcher {
         }
     }
 
-    fn get_threads(&self) -> Result<&LowPriorityThreads> {
+    fn get_threads(&self) -> Result<&SearchThreads> {
         let start_threads = || {
-            let threads = LowPriorityThreads::start("search", self.thread_count, NICENESS)?;
-            threads.handle.spawn(self.cache.clone().run_expiry(self.tables.clone()));
-            Ok(threads)
+            let searches = PolledThreads::start_unpolled("search", self.thread_count, || {
+                set_low_priority(NICENESS)
+            })?;
+            let loads =
+                LowPriorityThreads::start("search-load", self.thread_count.div_ceil(2), NICENESS)?;
+            loads.handle.spawn(self.cache.clone().run_expiry(self.tables.clone()));
+            Ok(SearchThreads { searches, loads })
         };
         self.threads.get_or_init(start_threads).as_ref().map_err(Clone::clone)
     }
 
     /// Runs the load that `create_load` returns, unless one with `key` is running. A failed one is
-    /// repeated by the next search that lacks its result. Call it on a search thread.
+    /// repeated by the next search that lacks its result.
     fn start_background_load<F: Future<Output = Result<()>> + Send + 'static>(
         self: &Arc<Self>,
         key: CacheKey,
         create_load: impl FnOnce() -> F,
     ) {
+        let Ok(threads) = self.get_threads() else { return };
         let mut keys = self.background_load_keys.lock();
         if keys.len() >= MAX_BACKGROUND_LOAD_COUNT || !keys.insert(key) {
             return;
@@ -289,7 +312,7 @@ impl Searcher {
             searcher.background_load_keys.lock().remove(&key);
         });
         let load = create_load();
-        tokio::spawn(async move {
+        threads.loads.handle.spawn(async move {
             let _key_guard = key_guard;
             if let Ok(Err(error)) = timeout(SEARCH_TIMEOUT, load).await {
                 tracing::debug!(table_id = %key.table_id, %error, "cannot load data for searches");
@@ -298,15 +321,13 @@ impl Searcher {
     }
 }
 
-async fn find_nearest_rows(
-    table: &Arc<PinnedTable>,
-    request: &SearchQuery,
-) -> Result<(Vec<RowId>, Vec<f32>)> {
+async fn find_nearest_rows(table: &Arc<PinnedTable>, request: &SearchQuery) -> Result<NearestRows> {
     let SearchQuery { vector, k, nprobes, .. } = request;
     ensure!(*k > 0 && *nprobes != Some(0), InvalidInput, "k and nprobes must be at least 1");
     ensure!(*k <= MAX_K, LimitExceeded, "k is {k}, over the limit of {MAX_K}; {ENGINE_ADVICE}");
     let schemas = &table.source.schemas;
-    request.columns.as_deref().map(|columns| schemas.get_projection(columns)).transpose()?;
+    let projection = request.columns.as_deref().map(|columns| schemas.get_projection(columns));
+    let mut nearest_rows = NearestRows::new(*k as usize, projection.transpose()?);
     let schema = schemas.codec.get_schema();
     let column = VectorColumn::find_in_schema(schema, request.column.as_deref(), vector.len())?;
     let filter = request.filter.as_deref().map(|text| Filter::parse(text, schema)).transpose()?;
@@ -323,7 +344,7 @@ async fn find_nearest_rows(
         false => Plan::new(table, column, metric, &segments).await?,
     };
     let nprobes = nprobes.map(|count| count as usize);
-    let neighbors =
-        ranking::rank_rows(table, column, &query, &selection, &plan, *k as usize, nprobes).await?;
-    Ok(neighbors.into_iter().map(|neighbor| (neighbor.id, neighbor.distance)).unzip())
+    ranking::rank_rows(table, column, &query, &selection, &plan, nprobes, &mut nearest_rows)
+        .await?;
+    Ok(nearest_rows)
 }

@@ -11,8 +11,9 @@ use pennon_core::{
     Error, ErrorKind, Fragment, FragmentState, Result, RowId, TableHistory, TableState, Version,
     error,
 };
-use pennon_index::FRAGMENT_BYTES;
+use pennon_index::{FRAGMENT_BYTES, locate_snapshot_row_ids};
 use pennon_proto::service::{FetchReply, FetchRequest, RowSelector, VersionSelector};
+use pennon_search::VectorColumn;
 use roaring::RoaringBitmap;
 
 use super::{
@@ -40,18 +41,23 @@ pub struct RecentVersions {
     /// The table's history builds a state from a checkpoint, which takes longer than a search.
     states: Mutex<VecDeque<TableState>>,
     /// For each vector column, the last version at which all of its segments were loaded.
-    loaded_states: Mutex<HashMap<usize, TableState>>,
+    loaded_states: Mutex<HashMap<VectorColumn, TableState>>,
 }
 
 impl RecentVersions {
-    pub fn find_loaded_state(&self, column_index: usize) -> Option<TableState> {
-        self.loaded_states.lock().get(&column_index).cloned()
+    pub fn find_loaded_state(&self, column: VectorColumn) -> Option<TableState> {
+        self.loaded_states.lock().get(&column).cloned()
     }
 
-    pub fn record_loaded_state(&self, column_index: usize, state: &TableState) {
+    /// The columns that have been searched with an index.
+    pub fn list_indexed_columns(&self) -> Vec<VectorColumn> {
+        self.loaded_states.lock().keys().copied().collect()
+    }
+
+    pub fn record_loaded_state(&self, column: VectorColumn, state: &TableState) {
         let mut states = self.loaded_states.lock();
-        if states.get(&column_index).is_none_or(|known| known.version < state.version) {
-            states.insert(column_index, state.clone());
+        if states.get(&column).is_none_or(|known| known.version < state.version) {
+            states.insert(column, state.clone());
         }
     }
 
@@ -87,6 +93,7 @@ fn estimate_fragment_bytes(state: &FragmentState) -> usize {
 
 pub struct PinnedTable {
     pub searcher: Arc<Searcher>,
+    table: Arc<Table>,
     /// It may have expired. The fetch that ends every search then fails.
     pub state: TableState,
     pub source: RowSource,
@@ -119,8 +126,17 @@ impl PinnedTable {
                 TableState::clone(&*searcher.cache.get_or_load(key, load_state).await?)
             }
         };
+        Self::from_state(searcher, table, state, recent_versions)
+    }
+
+    pub fn from_state(
+        searcher: Arc<Searcher>,
+        table: Arc<Table>,
+        state: TableState,
+        recent_versions: Cached<RecentVersions>,
+    ) -> Result<Arc<Self>> {
         let source = table.get_row_source(&state.definition)?;
-        Ok(Arc::new(Self { searcher, state, source, recent_versions }))
+        Ok(Arc::new(Self { searcher, table, state, source, recent_versions }))
     }
 
     /// The error for a search that has missed an index file. The version may have expired, or a segment
@@ -138,6 +154,45 @@ impl PinnedTable {
 
     pub fn build_key(&self, item: Item) -> CacheKey {
         CacheKey { table_id: self.state.table_id, item }
+    }
+
+    /// The fragment and the offset of each of `row_ids` that is live.
+    ///
+    /// The table's row index finds a row at once, but may name the fragment that a compaction has moved
+    /// it from or to. Only those rows are looked for in every fragment.
+    pub async fn locate_rows(
+        &self,
+        row_ids: Vec<RowId>,
+    ) -> Result<Vec<Option<(&Arc<Fragment>, u32)>>> {
+        let (tables, selector) = (&self.searcher.tables, RowSelector::RowIds(row_ids));
+        let indexed_rows =
+            tables.reference_rows(&self.table, &selector, self.state.version).await?;
+        let mut rows = vec![None; indexed_rows.row_ids.len()];
+        let (mut moved_positions, mut moved_row_ids) = (Vec::new(), Vec::new());
+        let live_rows =
+            indexed_rows.row_ids.iter().enumerate().filter_map(|(at, id)| Some((at, (*id)?)));
+        for ((position, row_id), &RowReference { ref fragment, offset, .. }) in
+            live_rows.zip(&indexed_rows.references)
+        {
+            let has_row = |state: &&FragmentState| {
+                state.fragment.row_ids.get_row_id(offset) == Some(row_id)
+                    && !state.is_deleted(offset)
+            };
+            match self.state.fragments.get(&fragment.id).filter(has_row) {
+                Some(state) => rows[position] = Some((&state.fragment, offset)),
+                None => {
+                    moved_positions.push(position);
+                    moved_row_ids.push(row_id);
+                }
+            }
+        }
+        if !moved_row_ids.is_empty() {
+            let moved_rows = locate_snapshot_row_ids(&self.state, &moved_row_ids);
+            for (position, row) in moved_positions.into_iter().zip(moved_rows) {
+                rows[position] = row.map(|(_, address)| address);
+            }
+        }
+        Ok(rows)
     }
 
     pub fn iter_references<'a>(
@@ -212,7 +267,7 @@ impl PinnedTable {
                 known_schema_hash: Some(self.state.definition.schema_hash),
             };
             let fetch = self.searcher.fetcher.answer_fetch(&request, FetchOrigin::Client, None);
-            let reply = FetchReply::decode(Box::pin(fetch).await?.into_bytes())?;
+            let reply = FetchReply::decode(fetch.boxed().await?.into_bytes())?;
             for (row, fetched) in rows.iter_mut().filter(|row| row.is_none()).zip(reply.iter_rows())
             {
                 *row = fetched.map(|(_, row)| reply.share_row(row));

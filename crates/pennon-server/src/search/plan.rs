@@ -7,7 +7,6 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use pennon_core::{FragmentId, FragmentState, Index, Result, TableState};
 use pennon_lance::{VectorSegment, list_vector_segments};
 use pennon_search::{Metric, VectorColumn};
@@ -24,8 +23,8 @@ const MAX_SUBSTITUTED_BYTES: u64 = 32 << 20;
 pub struct Plan<'a> {
     /// Each has partitions, and the metric of the search.
     pub segments: Vec<Cached<Segment>>,
-    /// A position in `segments` for each covered fragment.
-    pub covering_segments: HashMap<FragmentId, usize>,
+    /// For each segment, the fragments that it stands for, sorted.
+    covered_fragment_ids: Vec<Vec<FragmentId>>,
     pub uncovered_fragments: Vec<&'a FragmentState>,
 }
 
@@ -60,7 +59,7 @@ pub async fn find_default_metric(
 impl<'a> Plan<'a> {
     pub fn new_exact(state: &'a TableState) -> Self {
         let uncovered_fragments = state.fragments.values().collect();
-        Self { segments: Vec::new(), covering_segments: HashMap::default(), uncovered_fragments }
+        Self { segments: Vec::new(), covered_fragment_ids: Vec::new(), uncovered_fragments }
     }
 
     pub async fn new(
@@ -87,11 +86,11 @@ impl<'a> Plan<'a> {
         }
         if loading.is_empty() {
             if !plan.segments.is_empty() {
-                table.recent_versions.record_loaded_state(column.index, &table.state);
+                table.recent_versions.record_loaded_state(column, &table.state);
             }
             return Ok(plan);
         }
-        if let Some(previous) = table.recent_versions.find_loaded_state(column.index)
+        if let Some(previous) = table.recent_versions.find_loaded_state(column)
             && previous.definition.schema_hash == table.state.definition.schema_hash
         {
             let is_unchanged = |state: &FragmentState| {
@@ -123,6 +122,10 @@ impl<'a> Plan<'a> {
         Ok(plan)
     }
 
+    pub fn is_covered_by(&self, fragment_id: FragmentId, segment_position: usize) -> bool {
+        self.covered_fragment_ids[segment_position].binary_search(&fragment_id).is_ok()
+    }
+
     fn add_segment(
         &mut self,
         segment: &Cached<Segment>,
@@ -132,14 +135,18 @@ impl<'a> Plan<'a> {
         if segment.metric != Some(metric) || segment.partitions.is_none() {
             return;
         }
-        let known_position =
-            self.segments.iter().position(|other| std::ptr::eq(&**other, &**segment));
-        let (position, covered_count) =
-            (known_position.unwrap_or(self.segments.len()), self.covering_segments.len());
         let covered_fragments = self.uncovered_fragments.extract_if(.., |state| is_covered(state));
-        self.covering_segments.extend(covered_fragments.map(|state| (state.fragment.id, position)));
-        if known_position.is_none() && self.covering_segments.len() > covered_count {
-            self.segments.push(segment.clone());
+        let mut fragment_ids = Vec::from_iter(covered_fragments.map(|state| state.fragment.id));
+        match self.segments.iter().position(|other| std::ptr::eq(&**other, &**segment)) {
+            Some(position) => {
+                self.covered_fragment_ids[position].append(&mut fragment_ids);
+                self.covered_fragment_ids[position].sort_unstable();
+            }
+            None if fragment_ids.is_empty() => {}
+            None => {
+                self.segments.push(segment.clone());
+                self.covered_fragment_ids.push(fragment_ids);
+            }
         }
     }
 }

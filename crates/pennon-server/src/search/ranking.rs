@@ -1,44 +1,55 @@
-//! Finds the nearest rows: scans partitions for candidates, drops those that are outdated or not
-//! selected, and computes the distances of the best from their rows.
+//! Finds the nearest rows: lists candidates in rounds of partitions, and then reads the best of them
+//! together with the uncovered rows. A read may take a round trip to another shard, so most searches make one.
 
 use std::{ops::Range, sync::Arc};
 
 use foldhash::HashSet;
-use futures::{StreamExt, stream::FuturesUnordered};
 use pennon_cache::Admission;
-use pennon_core::{Fragment, Result, RowId};
-use pennon_index::locate_snapshot_row_ids;
+use pennon_core::{Fragment, Result, RowId, prefetch_bytes};
 use pennon_search::{Neighbor, Query, TopK, VectorColumn};
 
 use super::{
+    nearest_rows::NearestRows,
     pinned_table::{PinnedTable, get_row_id},
     plan::Plan,
-    segment::{Partitions, SegmentBlock},
+    scan::{Candidate, Scanner},
     selection::Selection,
     uncovered_rows::{FragmentRows, UncoveredRows},
 };
-use crate::pages::RowReference;
+use crate::runtime::TrackedMemory;
 
 /// With no `nprobes`, a search scans this many partitions, and doubles that number while the last ones
 /// have held any of the nearest rows. See journal/search.md.
 const FIRST_PROBE_COUNT: usize = 4;
-const MAX_DEFAULT_PROBE_COUNT: usize = 64;
+const MAX_DEFAULT_PROBE_COUNT: usize = 256;
 /// Those nearest rows are twice k, and at least this many.
-const MIN_WATCHED_ROW_COUNT: usize = 20;
-const CANDIDATE_GROWTH_FACTOR: usize = 4;
-/// The first scan keeps this many candidates beyond twice k, since some are outdated.
-const EXTRA_CANDIDATE_COUNT: usize = 32;
-const MAX_CANDIDATE_COUNT: usize = 1 << 15;
-const EXTRA_RANKED_COUNT: usize = 6;
+const MIN_WATCHED_ROW_COUNT: usize = 30;
+/// The first page of a round has this many candidates beyond the watched rows, since some are outdated.
+const EXTRA_CANDIDATE_COUNT: usize = 16;
+const PAGE_GROWTH_FACTOR: usize = 4;
+const MAX_PAGE_SIZE: usize = 1 << 15;
+/// The first batch has this many candidates beyond k.
+const EXTRA_RANKED_COUNT: usize = 8;
 /// A candidate is ranked unless its estimate exceeds the k-th distance by this multiple of the largest
 /// error that an estimate has had so far.
 const ERROR_MARGIN_FACTOR: f32 = 1.5;
 /// Bounds the rows that are read if many are equally near, as a multiple of the first batch.
 const MAX_RANKED_BATCH_COUNT: usize = 32;
-const LOAD_CONCURRENCY: usize = 4;
+/// More uncovered rows are read as a scan, which does not displace the working set of fetches.
+const MAX_BATCHED_ROW_COUNT: u64 = 256;
+const MAX_PREFETCHED_BYTES: usize = 4096;
 
-/// A row id, and the position in the plan of the segment that has proposed it.
-type Candidate = Neighbor<(RowId, usize)>;
+/// A candidate whose row is live, selected, and in a fragment that its segment covers.
+type CurrentRow<'a> = (Candidate, &'a Arc<Fragment>, u32);
+
+/// Some partitions, whose entries are listed in pages, nearest first.
+struct Round {
+    probes: Range<usize>,
+    page_size: usize,
+    last_candidate: Option<Candidate>,
+    /// Every entry up to this distance has been listed.
+    listed_distance: f32,
+}
 
 struct Ranking<'a> {
     table: &'a PinnedTable,
@@ -46,13 +57,18 @@ struct Ranking<'a> {
     query: &'a Query,
     selection: &'a Selection,
     plan: &'a Plan<'a>,
-    k: usize,
-    nearest_rows: TopK<RowId>,
-    /// By their estimates, or by their distances if no segment covers them.
+    scanner: Scanner<'a>,
+    nearest_rows: &'a mut NearestRows,
+    /// By their estimates.
     watched_rows: TopK<RowId>,
     has_new_watched_row: bool,
+    unread_candidates: Vec<CurrentRow<'a>>,
+    unread_uncovered_rows: FragmentRows<'a>,
     /// A segment may have several entries of one row.
     ranked_candidates: HashSet<RowId>,
+    memory: TrackedMemory,
+    /// The ranked candidates that had an estimate and no clamped value, and their largest error.
+    estimate_count: usize,
     max_estimate_error: f32,
 }
 
@@ -62,275 +78,192 @@ pub async fn rank_rows(
     query: &Query,
     selection: &Selection,
     plan: &Plan<'_>,
-    k: usize,
     nprobes: Option<usize>,
-) -> Result<Vec<Neighbor<RowId>>> {
+    nearest_rows: &mut NearestRows,
+) -> Result<()> {
     let plan_name = if plan.segments.is_empty() { "exact" } else { "index" };
     metrics::counter!("pennon_searches_total", "plan" => plan_name).increment(1);
     let mut uncovered = UncoveredRows::new(table, column, query.get_metric(), selection, plan)?;
+    let watched_count = MIN_WATCHED_ROW_COUNT.max(2 * nearest_rows.k);
+    let page_size =
+        (watched_count + EXTRA_CANDIDATE_COUNT) as f64 * selection.get_inverse_selectivity();
+    let page_size = MAX_PAGE_SIZE.min(page_size as usize);
     let mut ranking = Ranking {
         table,
         column,
         query,
         selection,
         plan,
-        k,
-        nearest_rows: TopK::new(k),
-        watched_rows: TopK::new(MIN_WATCHED_ROW_COUNT.max(2 * k)),
+        scanner: Scanner::new(table, plan, query, nprobes),
+        nearest_rows,
+        watched_rows: TopK::new(watched_count),
         has_new_watched_row: false,
+        unread_candidates: Vec::new(),
+        unread_uncovered_rows: std::mem::take(&mut uncovered.unassigned_rows),
         ranked_candidates: HashSet::default(),
+        memory: table.searcher.runtime.memory.track(0),
+        estimate_count: 0,
         max_estimate_error: 0.0,
     };
-    ranking.rank_fragment_rows(std::mem::take(&mut uncovered.unassigned_rows)).await?;
     let max_probe_count = nprobes.unwrap_or(MAX_DEFAULT_PROBE_COUNT);
-    let (mut probes, mut order) = (0..nprobes.unwrap_or(FIRST_PROBE_COUNT), ProbeOrder::new(plan));
-    loop {
-        // Each extension scans all centroids, and each listed partition costs an exact distance.
-        let listed_count = match nprobes {
-            None if probes.end <= 2 * FIRST_PROBE_COUNT => 2 * FIRST_PROBE_COUNT,
-            _ => probes.end.max(max_probe_count),
+    let (mut probes, mut rounds) = (0..nprobes.unwrap_or(FIRST_PROBE_COUNT), Vec::new());
+    while ranking.scanner.sort_probes(probes.clone()) {
+        let mut round = Round {
+            probes: probes.clone(),
+            page_size,
+            last_candidate: None,
+            listed_distance: f32::NEG_INFINITY,
         };
-        order.extend_lists(query, listed_count);
-        let partitions = order.list_partitions(probes.clone());
-        if partitions.iter().all(|list| list.is_empty()) {
-            break;
-        }
         ranking.has_new_watched_row = probes.start == 0;
-        ranking.rank_partitions(&partitions).await?;
-        ranking.rank_fragment_rows(uncovered.list_assigned_rows(selection, partitions[0])).await?;
-        let may_improve = ranking.has_new_watched_row && probes.end < max_probe_count;
-        if ranking.nearest_rows.is_full() && !may_improve {
-            break;
+        while round.listed_distance < ranking.watched_rows.get_max_distance().next_down() {
+            ranking.list_page(&mut round, ranking.watched_rows.get_max_distance()).await?;
+        }
+        rounds.push(round);
+        let rows =
+            uncovered.list_assigned_rows(selection, ranking.scanner.get_probes(probes.clone()));
+        ranking.unread_uncovered_rows.extend(rows);
+        if !ranking.has_new_watched_row || probes.end >= max_probe_count {
+            ranking.rank_rounds(&mut rounds).await?;
+            if ranking.nearest_rows.is_full() {
+                return Ok(());
+            }
         }
         probes = probes.end..probes.end.saturating_mul(2);
     }
-    Ok(ranking.nearest_rows.into_sorted_neighbors())
-}
-
-/// The nearest partitions of each segment of a plan.
-struct ProbeOrder<'a> {
-    /// Each distinct set of centroids, with its partitions.
-    lists: Vec<(&'a Partitions, Vec<u32>)>,
-    /// A position in `lists` for each segment.
-    list_positions: Vec<usize>,
-}
-
-impl<'a> ProbeOrder<'a> {
-    fn new(plan: &'a Plan<'_>) -> Self {
-        let mut lists = Vec::<(&Partitions, _)>::new();
-        let find_list = |model: &'a Partitions| {
-            let position = lists.iter().position(|it| it.0.centroids_hash == model.centroids_hash);
-            position.unwrap_or_else(|| {
-                lists.push((model, Vec::new()));
-                lists.len() - 1
-            })
-        };
-        let list_positions =
-            plan.segments.iter().map(|it| it.get_partitions()).map(find_list).collect();
-        Self { lists, list_positions }
-    }
-
-    /// A longer list may order partitions differently, so those that are listed keep their positions.
-    fn extend_lists(&mut self, query: &Query, count: usize) {
-        for (model, list) in &mut self.lists {
-            if list.len() < count.min(model.entry_ranges.len()) {
-                let listed: HashSet<_> = list.iter().copied().collect();
-                let nearest = model.centroids.find_nearest_partitions(query, count);
-                list.extend(nearest.into_iter().filter(|partition| !listed.contains(partition)));
-            }
-        }
-    }
-
-    /// For each segment, the partitions at the positions `probes`.
-    fn list_partitions(&self, probes: Range<usize>) -> Vec<&[u32]> {
-        let slice_list = |position: &usize| {
-            let list = &self.lists[*position].1;
-            &list[probes.start.min(list.len())..probes.end.min(list.len())]
-        };
-        self.list_positions.iter().map(slice_list).collect()
-    }
+    ranking.rank_rounds(&mut rounds).await
 }
 
 impl<'a> Ranking<'a> {
-    fn watch_row(&mut self, row: Neighbor<RowId>) {
-        if row.distance < self.watched_rows.get_max_distance() {
-            self.watched_rows.insert(row);
-            self.has_new_watched_row = true;
+    /// Adds the current rows of the next page of `round`, up to `max_distance`, to the unread ones.
+    async fn list_page(&mut self, round: &mut Round, max_distance: f32) -> Result<()> {
+        if self.unread_candidates.len() >= MAX_PAGE_SIZE {
+            self.rank_unread_rows().await?;
         }
-    }
-
-    async fn rank_partitions(&mut self, partitions: &[&[u32]]) -> Result<()> {
-        let batch_size = self.k + EXTRA_RANKED_COUNT;
-        let candidate_count =
-            (2 * self.k + EXTRA_CANDIDATE_COUNT) as f64 * self.selection.get_inverse_selectivity();
-        let (mut candidate_count, mut last_candidate) =
-            ((candidate_count as usize).min(MAX_CANDIDATE_COUNT), None);
-        loop {
-            let candidates =
-                self.scan_partitions(partitions, candidate_count, last_candidate).await?;
-            let current_rows = self.locate_current_rows(&candidates);
-            for (Neighbor { distance, id }, ..) in &current_rows {
-                self.watch_row(Neighbor { distance: *distance, id: id.0 });
-            }
-            let mut current_rows = current_rows.into_iter().peekable();
-            while current_rows.peek().is_some() {
-                let max_estimate = self.get_max_estimate();
-                let batch = current_rows
-                    .by_ref()
-                    .take(batch_size)
-                    .take_while(|row| row.0.distance <= max_estimate);
-                let (estimates, references): (Vec<_>, Vec<_>) = batch
-                    .filter(|(candidate, ..)| self.ranked_candidates.insert(candidate.id.0))
-                    .map(|(candidate, fragment, offset)| {
-                        (
-                            candidate.distance,
-                            self.table.source.reference_rows(fragment, [offset].into_iter()),
-                        )
-                    })
-                    .unzip();
-                self.rank_rows(Box::new(references.into_iter().flatten()), &estimates).await?;
-                let is_within_limit = !self.nearest_rows.is_full()
-                    || self.ranked_candidates.len() < MAX_RANKED_BATCH_COUNT * batch_size;
-                if !is_within_limit {
-                    return Ok(());
-                }
-                if current_rows.peek().is_some_and(|row| row.0.distance > self.get_max_estimate()) {
-                    return Ok(());
-                }
-            }
-            last_candidate = candidates.get(candidate_count - 1).copied();
-            if last_candidate.is_none_or(|last| last.distance > self.get_max_estimate()) {
-                return Ok(());
-            }
-            candidate_count = MAX_CANDIDATE_COUNT.min(candidate_count * CANDIDATE_GROWTH_FACTOR);
-        }
-    }
-
-    fn get_max_estimate(&self) -> f32 {
-        match self.ranked_candidates.is_empty() {
-            true => f32::MAX,
-            false => {
-                self.nearest_rows.get_max_distance() + ERROR_MARGIN_FACTOR * self.max_estimate_error
-            }
-        }
-    }
-
-    /// The `count` nearest entries after `last_candidate`, nearest first.
-    async fn scan_partitions(
-        &self,
-        partitions: &[&[u32]],
-        count: usize,
-        last_candidate: Option<Candidate>,
-    ) -> Result<Vec<Candidate>> {
-        let max_distance = self.get_max_estimate().max(self.watched_rows.get_max_distance());
-        let (mut candidates, mut entry_count) = (TopK::new(count).limit_distance(max_distance), 0);
-        let mut scan_block = |position: usize, block: &SegmentBlock, entries: Range<usize>| {
-            entry_count += entries.len() as u64;
-            block.vectors.estimate_distances(self.query, entries, |index, distance| {
-                if distance <= candidates.get_max_distance() {
-                    let candidate =
-                        Neighbor { distance, id: (RowId(block.row_ids[index]), position) };
-                    if last_candidate.is_none_or(|last| candidate > last) {
-                        candidates.insert(candidate);
-                    }
-                }
-            });
-        };
-        let mut loads = FuturesUnordered::new();
-        for (position, (segment, partitions)) in
-            self.plan.segments.iter().zip(partitions).enumerate()
-        {
-            let model = segment.get_partitions();
-            for &partition in *partitions {
-                for (block_index, entries) in
-                    model.split_entries(model.entry_ranges[partition as usize].clone())
-                {
-                    match self.table.find_segment_block(segment, block_index) {
-                        Some(block) => scan_block(position, &block, entries),
-                        None => loads.push(Box::pin(async move {
-                            let block = self.table.load_segment_block(segment, block_index).await;
-                            block.map(|block| (position, block, entries))
-                        })),
-                    }
-                    if loads.len() == LOAD_CONCURRENCY
-                        && let Some((position, block, entries)) = loads.next().await.transpose()?
-                    {
-                        scan_block(position, &block, entries);
-                    }
-                }
-                if position == 0 {
-                    tokio::task::coop::consume_budget().await;
-                }
-            }
-        }
-        while let Some((position, block, entries)) = loads.next().await.transpose()? {
-            scan_block(position, &block, entries);
-        }
-        metrics::counter!("pennon_search_scanned_entries_total").increment(entry_count);
-        Ok(candidates.into_sorted_neighbors())
-    }
-
-    /// The candidates whose rows are live, selected, and in a fragment that their segment covers.
-    fn locate_current_rows(
-        &self,
-        candidates: &[Candidate],
-    ) -> Vec<(Candidate, &'a Arc<Fragment>, u32)> {
-        if candidates.is_empty() {
-            return Vec::new();
-        }
-        let row_ids: Vec<_> = candidates.iter().map(|candidate| candidate.id.0).collect();
-        let rows = locate_snapshot_row_ids(&self.table.state, &row_ids);
-        let mut current_rows = Vec::new();
-        for (candidate, row) in candidates.iter().zip(rows) {
-            if let Some((_, (fragment, offset))) = row
-                && self.plan.covering_segments.get(&fragment.id) == Some(&candidate.id.1)
+        let page = TopK::new(round.page_size).limit_distance(max_distance);
+        let page =
+            self.scanner.scan_partitions(round.probes.clone(), page, round.last_candidate).await?;
+        round.listed_distance =
+            page.get(round.page_size - 1).map_or(max_distance, |last| last.distance.next_down());
+        round.page_size = MAX_PAGE_SIZE.min(round.page_size * PAGE_GROWTH_FACTOR);
+        let Some(&last_candidate) = page.last() else { return Ok(()) };
+        round.last_candidate = Some(last_candidate);
+        let row_ids = page.iter().map(|candidate| candidate.id.row_id).collect();
+        for (&candidate, row) in page.iter().zip(self.table.locate_rows(row_ids).await?) {
+            let Neighbor { distance, id: entry } = candidate;
+            if let Some((fragment, offset)) = row
+                && self.plan.is_covered_by(fragment.id, entry.segment_position as usize)
                 && self.selection.contains_row(fragment.id, offset)
             {
-                current_rows.push((*candidate, fragment, offset));
+                self.unread_candidates.push((candidate, fragment, offset));
+                if !entry.is_lower_bound && distance < self.watched_rows.get_max_distance() {
+                    self.watched_rows.insert(Neighbor { distance, id: entry.row_id });
+                    self.has_new_watched_row = true;
+                }
             }
         }
-        current_rows
+        self.memory.set_size_bytes(
+            self.ranked_candidates.capacity() * size_of::<RowId>()
+                + self.unread_candidates.capacity() * size_of::<CurrentRow>(),
+        );
+        Ok(())
     }
 
-    async fn rank_fragment_rows(&mut self, rows: FragmentRows<'_>) -> Result<()> {
-        let table = self.table;
-        let references = rows
-            .into_iter()
-            .flat_map(|(fragment, offsets)| table.iter_references(fragment, offsets));
-        self.rank_rows(Box::new(references), &[]).await
+    /// Afterwards no unread row of `rounds` is likely to be among the nearest k.
+    async fn rank_rounds(&mut self, rounds: &mut [Round]) -> Result<()> {
+        loop {
+            self.rank_unread_rows().await?;
+            let (max_estimate, mut is_complete) = (self.get_max_estimate(), true);
+            for round in rounds.iter_mut().filter(|round| round.listed_distance < max_estimate) {
+                self.list_page(round, max_estimate).await?;
+                is_complete = false;
+            }
+            if is_complete {
+                return Ok(());
+            }
+        }
     }
 
-    /// `estimates` is empty, or has one for each of `references`.
-    async fn rank_rows(
+    /// Reads the uncovered rows, and the candidates in their order while they may be among the nearest k.
+    /// The others stay unread, since a later row can widen the margin.
+    async fn rank_unread_rows(&mut self) -> Result<()> {
+        let mut uncovered_rows = std::mem::take(&mut self.unread_uncovered_rows);
+        if uncovered_rows.iter().map(|(_, offsets)| offsets.len()).sum::<u64>()
+            > MAX_BATCHED_ROW_COUNT
+        {
+            self.rank_batch(&[], std::mem::take(&mut uncovered_rows), Admission::Scan).await?;
+        }
+        self.unread_candidates.sort_unstable_by_key(|row| row.0);
+        let mut batch_size = self.nearest_rows.k + EXTRA_RANKED_COUNT;
+        loop {
+            let max_estimate = self.get_max_estimate();
+            let row_count =
+                self.unread_candidates.partition_point(|row| row.0.distance <= max_estimate);
+            if row_count == 0 && uncovered_rows.is_empty() {
+                break;
+            }
+            let batch = self.unread_candidates.drain(..row_count.min(batch_size));
+            let batch =
+                Vec::from_iter(batch.filter(|row| self.ranked_candidates.insert(row.0.id.row_id)));
+            self.rank_batch(&batch, std::mem::take(&mut uncovered_rows), Admission::Normal).await?;
+            batch_size *= 2;
+        }
+        // No margin is likely to grow by more rows than these.
+        self.unread_candidates.truncate(MAX_PAGE_SIZE / 2);
+        Ok(())
+    }
+
+    /// A candidate at a greater distance is not ranked.
+    fn get_max_estimate(&self) -> f32 {
+        let kth_distance = self.nearest_rows.get_max_distance();
+        let margin = ERROR_MARGIN_FACTOR * self.max_estimate_error;
+        match self.estimate_count / (self.nearest_rows.k + EXTRA_RANKED_COUNT) {
+            0 => f32::MAX,
+            1..MAX_RANKED_BATCH_COUNT => (kth_distance + margin).min(f32::MAX),
+            _ => (kth_distance - margin).next_down(),
+        }
+    }
+
+    async fn rank_batch(
         &mut self,
-        references: Box<dyn Iterator<Item = RowReference> + Send + '_>,
-        estimates: &[f32],
+        candidates: &[CurrentRow<'a>],
+        uncovered_rows: FragmentRows<'a>,
+        admission: Admission,
     ) -> Result<()> {
-        let admission = if estimates.is_empty() { Admission::Scan } else { Admission::Normal };
-        let (table, mut estimates, mut vector, mut row_count) =
-            (self.table, estimates.iter(), Vec::new(), 0);
+        let (table, mut vector, mut row_count) = (self.table, Vec::new(), 0);
+        let references = Vec::from_iter(candidates.iter().flat_map(|(_, fragment, offset)| {
+            table.source.reference_rows(fragment, [*offset].into_iter())
+        }));
+        let uncovered_rows = uncovered_rows.into_iter();
+        let references = references.into_iter().chain(
+            uncovered_rows.flat_map(|(fragment, offsets)| table.iter_references(fragment, offsets)),
+        );
         let codec = &table.source.schemas.codec;
-        let read = table.read_rows(references, admission, |references, rows| {
-            row_count += rows.len() as u64;
-            for (reference, row) in references.iter().zip(rows) {
-                let estimate = estimates.next();
+        let read = table.read_rows(Box::new(references), admission, |references, rows| {
+            for (position, (reference, row)) in references.iter().zip(rows).enumerate() {
+                rows.get(position + 1)
+                    .inspect(|row| prefetch_bytes(&row[..row.len().min(MAX_PREFETCHED_BYTES)]));
+                let candidate = candidates.get(row_count + position);
                 let Some(bytes) = codec.get_column(row, self.column.index) else { continue };
                 self.column.decode_vector(bytes, &mut vector);
                 let distance = self.query.compute_distance(&vector);
-                if let Some(estimate) = estimate {
+                if let Some((candidate, ..)) = candidate
+                    && !self.scanner.check_clamping(candidate.id, &vector)
+                    && !candidate.id.is_lower_bound
+                {
+                    self.estimate_count += 1;
                     self.max_estimate_error =
-                        self.max_estimate_error.max((estimate - distance).abs());
-                } else if distance < self.watched_rows.get_max_distance() {
-                    self.watch_row(Neighbor { distance, id: get_row_id(reference) });
+                        self.max_estimate_error.max((candidate.distance - distance).abs());
                 }
                 if distance <= self.nearest_rows.get_max_distance() {
-                    self.nearest_rows.insert(Neighbor { distance, id: get_row_id(reference) });
+                    self.nearest_rows
+                        .insert(Neighbor { distance, id: get_row_id(reference) }, row)?;
                 }
             }
+            row_count += rows.len();
             Ok(())
         });
         read.await?;
-        metrics::counter!("pennon_search_compared_rows_total").increment(row_count);
+        metrics::counter!("pennon_search_compared_rows_total").increment(row_count as u64);
         Ok(())
     }
 }

@@ -11,22 +11,24 @@ use std::{
 use arrow::{array::AsArray, datatypes::UInt8Type};
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pennon_cache::Admission;
 use pennon_core::{
-    DataFile, ErrorKind, FileId, FileLocation, Index, Result, TableId, ensure, error,
+    DataFile, ErrorKind, FileId, FileLocation, Index, Result, TableId, TableState, ensure, error,
 };
-use pennon_lance::{FileSource, IvfFiles, IvfModel, list_index_files};
+use pennon_lance::{FileSource, IvfFiles, IvfModel, list_index_files, list_vector_segments};
 use pennon_search::{
-    Centroids, ENGINE_ADVICE, Metric, Quantizer, VectorColumn, Vectors, convert_to_floats,
+    Centroids, ENGINE_ADVICE, EntryBlock, Metric, Quantizer, VectorColumn, Vectors,
+    convert_to_floats,
 };
 use pennon_store::Priority;
+use tokio::time::timeout;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::{
-    Searcher,
-    cache::{CacheKey, Cached, Item, SegmentId},
-    pinned_table::PinnedTable,
+    SEARCH_TIMEOUT, Searcher,
+    cache::{CacheKey, Cached, Item, SearchCache, SegmentId},
+    pinned_table::{PinnedTable, RecentVersions},
 };
 use crate::pages::{LoadOptions, PageStore};
 
@@ -34,6 +36,9 @@ const BLOCK_BYTES: usize = 1 << 20;
 const LOAD_CONCURRENCY: usize = 16;
 /// A segment of up to this share of the search cache, as a divisor, is loaded whole at its first use.
 const LOADED_SIZE_DIVISOR: usize = 2;
+/// Sign codes gain little for shorter vectors, and for partitions with fewer entries on average.
+const MIN_SIGN_CODE_DIMENSION: usize = 128;
+const MIN_SIGN_CODE_PARTITION_SIZE: usize = 16;
 /// The files' bytes yield to the loads of fetches, and leave the page cache first.
 const LOAD_OPTIONS: LoadOptions =
     LoadOptions { priority: Priority::Prefetch, admission: Admission::Scan };
@@ -54,14 +59,9 @@ pub struct Partitions {
     pub centroids_hash: u128,
     pub entry_ranges: Vec<Range<u32>>,
     entry_count: u32,
-    block_entry_count: u32,
-    quantizer: Option<Quantizer>,
+    pub block_entry_count: u32,
+    pub quantizer: Option<Quantizer>,
     files: IvfFiles,
-}
-
-pub struct SegmentBlock {
-    pub row_ids: Vec<u64>,
-    pub vectors: Vectors,
 }
 
 struct IndexFileSource {
@@ -89,6 +89,30 @@ impl SegmentId {
 }
 
 impl Partitions {
+    fn get_block_count(&self) -> u32 {
+        self.entry_count.div_ceil(self.block_entry_count)
+    }
+
+    fn fits_cache(&self, cache: &SearchCache) -> bool {
+        self.get_block_count() as usize * BLOCK_BYTES <= cache.capacity_bytes / LOADED_SIZE_DIVISOR
+    }
+
+    /// A block of a segment that exceeds the cache is scanned too seldom to repay its sign codes.
+    fn needs_sign_codes(&self, cache: &SearchCache) -> bool {
+        self.files.dimension >= MIN_SIGN_CODE_DIMENSION
+            && self.entry_count as usize >= MIN_SIGN_CODE_PARTITION_SIZE * self.entry_ranges.len()
+            && self.fits_cache(cache)
+    }
+
+    /// The partitions that have any of `entries`, each with the indexes of its entries among them.
+    fn iter_partitions(&self, entries: Range<u32>) -> impl Iterator<Item = (u32, Range<usize>)> {
+        (0..).zip(&self.entry_ranges).filter_map(move |(partition, range)| {
+            let [start, end] = [range.start, range.end]
+                .map(|entry| (entry.clamp(entries.start, entries.end) - entries.start) as usize);
+            (start < end).then_some((partition, start..end))
+        })
+    }
+
     /// The blocks that hold `entries`, each with the indexes of those entries in it.
     pub fn split_entries(
         &self,
@@ -131,15 +155,12 @@ impl PinnedTable {
 
     async fn load_segment(self: Arc<Self>, index: Index, column: VectorColumn) -> Result<()> {
         let segment = self.open_segment(&index, column).await?;
-        if let Some(partitions) = &segment.partitions {
-            let blocks = 0..partitions.entry_count.div_ceil(partitions.block_entry_count);
-            if blocks.len() * BLOCK_BYTES
-                <= self.searcher.cache.capacity_bytes / LOADED_SIZE_DIVISOR
-            {
-                let loads =
-                    stream::iter(blocks).map(|block| self.load_segment_block(&segment, block));
-                loads.buffer_unordered(LOAD_CONCURRENCY).map_ok(drop).try_collect::<()>().await?;
-            }
+        if let Some(partitions) = &segment.partitions
+            && partitions.fits_cache(&self.searcher.cache)
+        {
+            let loads = stream::iter(0..partitions.get_block_count())
+                .map(|block| self.load_segment_block(&segment, block));
+            loads.buffer_unordered(LOAD_CONCURRENCY).map_ok(drop).try_collect::<()>().await?;
         }
         segment.is_loaded.store(true, Relaxed);
         Ok(())
@@ -201,11 +222,7 @@ impl PinnedTable {
         self.build_key(Item::SegmentBlock(segment.key, block))
     }
 
-    pub fn find_segment_block(
-        &self,
-        segment: &Segment,
-        block: u32,
-    ) -> Option<Cached<SegmentBlock>> {
+    pub fn find_segment_block(&self, segment: &Segment, block: u32) -> Option<Cached<EntryBlock>> {
         self.searcher.cache.get(self.build_block_key(segment, block))
     }
 
@@ -213,9 +230,9 @@ impl PinnedTable {
         &self,
         segment: &Segment,
         block: u32,
-    ) -> Result<Cached<SegmentBlock>> {
-        let Partitions { entry_count, block_entry_count, quantizer, files, .. } =
-            segment.get_partitions();
+    ) -> Result<Cached<EntryBlock>> {
+        let model = segment.get_partitions();
+        let Partitions { entry_count, block_entry_count, quantizer, files, .. } = model;
         let read_block = async {
             let _permit = self.searcher.running_loads.acquire().await;
             // The bytes of the file, Lance's arrays and the block.
@@ -223,7 +240,7 @@ impl PinnedTable {
             metrics::counter!("pennon_search_block_loads_total").increment(1);
             let first = block * block_entry_count;
             let entries = first..first.saturating_add(*block_entry_count).min(*entry_count);
-            let (row_ids, values) = files.read_entries(entries).await?;
+            let (row_ids, values) = files.read_entries(entries.clone()).await?;
             let vectors = match quantizer {
                 Some(quantizer) => {
                     let codes = values.as_primitive::<UInt8Type>().values().to_vec();
@@ -231,14 +248,52 @@ impl PinnedTable {
                 }
                 None => Vectors::Floats(convert_to_floats(&values)?),
             };
-            let size_bytes = size_of_val(&row_ids[..]) + vectors.get_size_bytes();
-            Ok((SegmentBlock { row_ids, vectors }, size_bytes))
+            let mut block = EntryBlock::new(row_ids, vectors, files.dimension);
+            if let Some(metric) = segment.metric
+                && model.needs_sign_codes(&self.searcher.cache)
+            {
+                block.add_sign_codes(&model.centroids, metric, model.iter_partitions(entries));
+            }
+            let size_bytes = block.get_size_bytes();
+            Ok((block, size_bytes))
         };
         self.searcher.cache.get_or_load(self.build_block_key(segment, block), read_block).await
     }
 }
 
 impl Searcher {
+    /// Loads a segment that is about to be committed, if this node searches its column with an index.
+    pub async fn preload_segment(self: &Arc<Self>, table_id: TableId, index: Index) -> Result<()> {
+        let versions =
+            self.cache.peek::<RecentVersions>(CacheKey { table_id, item: Item::RecentVersions });
+        let Some((versions, table)) = versions.zip(self.tables.get_table(table_id)) else {
+            return Ok(());
+        };
+        let (searcher, head) = (self.clone(), table.get_head());
+        let load = async move {
+            let table = PinnedTable::from_state(searcher, table, head, versions)?;
+            let state = TableState { indices: vec![index].into(), ..table.state.clone() };
+            let schema = table.source.schemas.codec.get_schema();
+            for column in table.recent_versions.list_indexed_columns() {
+                if VectorColumn::describe_field(schema, column.index) == Some(column)
+                    && let [segment] = &list_vector_segments(
+                        &state,
+                        &table.source.schemas.lance,
+                        column.index,
+                    )?[..]
+                    && segment.may_be_scannable
+                {
+                    table.clone().load_segment(segment.index.clone(), column).await?;
+                }
+            }
+            Ok(())
+        };
+        self.get_threads()?
+            .loads
+            .run_until_dropped(timeout(SEARCH_TIMEOUT, load).map(|it| it.unwrap_or(Ok(()))).boxed())
+            .await
+    }
+
     /// `None` for the legacy format, which has one file.
     async fn find_index_files(
         &self,

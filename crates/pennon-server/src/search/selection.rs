@@ -5,6 +5,7 @@ use arrow::{
     compute::{concat, take},
 };
 use foldhash::HashMap;
+use futures::{StreamExt, stream::FuturesUnordered};
 use pennon_cache::Admission;
 use pennon_core::{FragmentId, FragmentState, Result, ensure, error};
 use pennon_search::{ColumnPath, ColumnValues, ENGINE_ADVICE, Filter, VectorColumn};
@@ -12,11 +13,11 @@ use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    cache::Item,
-    fragment_blocks::{FragmentBlock, list_live_offsets},
+    cache::{Cached, Item},
+    fragment_blocks::{BlockValue, FragmentBlock, list_live_offsets},
     pinned_table::PinnedTable,
 };
-use crate::runtime::TrackedMemory;
+use crate::{pages::estimate_row_bytes, runtime::TrackedMemory};
 
 /// Bounds the time of a filter, which is evaluated for every row.
 const MAX_FILTERED_ROW_COUNT: u64 = 32 << 20;
@@ -24,47 +25,75 @@ const MAX_FILTERED_ROW_COUNT: u64 = 32 << 20;
 /// `MAX_SELECTIVE_BYTES`, they are all compared. An index would have few of them in each partition.
 const SELECTIVE_DIVISOR: u64 = 16;
 const MAX_SELECTIVE_BYTES: u64 = 64 << 20;
+/// Each recent commit has a block of its own, whose load may take a round trip to another shard.
+const SMALL_LOAD_CONCURRENCY: usize = 16;
+const MAX_SMALL_BLOCK_BYTES: usize = 128 << 10;
 
-pub struct Selection {
-    /// `None` selects every live row.
-    matches: Option<(HashMap<FragmentId, RoaringBitmap>, TrackedMemory)>,
+/// `None` selects every live row.
+pub struct Selection(Option<Matches>);
+
+type Columns = Cached<BlockValue<Vec<ColumnValues>>>;
+
+pub struct Matches {
+    offsets: HashMap<FragmentId, RoaringBitmap>,
     pub row_count: u64,
     live_row_count: u64,
+    _memory: TrackedMemory,
 }
 
-impl Selection {
-    pub async fn new(table: &PinnedTable, filter: Option<&Filter>) -> Result<Self> {
+impl Matches {
+    pub async fn find(table: &PinnedTable, filter: &Filter) -> Result<Self> {
         let live_row_count = table.state.count_live_rows();
-        let Some(filter) = filter else {
-            return Ok(Self { matches: None, row_count: live_row_count, live_row_count });
-        };
         ensure!(
             live_row_count <= MAX_FILTERED_ROW_COUNT,
             LimitExceeded,
             "the table has {live_row_count} rows, and a filter is limited to {MAX_FILTERED_ROW_COUNT}; {ENGINE_ADVICE}"
         );
-        let (paths, mut matches) = (filter.get_columns(), HashMap::default());
+        let (paths, mut matches) = (filter.get_columns(), HashMap::<_, RoaringBitmap>::default());
         // The blocks are those of one row layout, in which a renamed column keeps its index.
         let indexes: Vec<_> =
             paths.iter().flat_map(ColumnPath::iter_indexes).flat_map(usize::to_le_bytes).collect();
         let columns_hash = xxh3_128(&indexes);
+        let mut add_block = |state: &FragmentState, block: FragmentBlock, columns: Columns| {
+            let is_match = filter.evaluate(&columns.value, block.offsets.len())?;
+            let mut offsets =
+                RoaringBitmap::from_lsb0_bytes(block.offsets.start, &is_match.sliced());
+            // The padding of the last byte is undefined.
+            offsets.remove_range(block.offsets.end..);
+            *matches.entry(state.fragment.id).or_default() |= offsets;
+            Result::Ok(())
+        };
+        let mut loads = FuturesUnordered::new();
         for state in table.state.fragments.values() {
-            let mut offsets = RoaringBitmap::new();
             for block in table.iter_blocks(state) {
                 let key = table.build_key(Item::FilterColumns(block.id, columns_hash));
-                let read_columns =
-                    |live_offsets| read_columns(table, state, &block, live_offsets, paths);
-                let columns = table.load_block_value(state, &block, key, read_columns).await?;
-                let is_match = filter.evaluate(&columns.value, block.offsets.len())?;
-                let mut block_offsets =
-                    RoaringBitmap::from_lsb0_bytes(block.offsets.start, &is_match.sliced());
-                // The padding of the last byte is undefined.
-                block_offsets.remove_range(block.offsets.end..);
-                offsets |= block_offsets;
-                tokio::task::coop::consume_budget().await;
+                if let Some(columns) = table.find_block_value(state, key) {
+                    add_block(state, block, columns)?;
+                    tokio::task::coop::consume_budget().await;
+                    continue;
+                }
+                let size_bytes = block.offsets.len() * estimate_row_bytes(&state.fragment);
+                let max_count =
+                    if size_bytes <= MAX_SMALL_BLOCK_BYTES { SMALL_LOAD_CONCURRENCY } else { 1 };
+                loads.push(Box::pin(async move {
+                    let read =
+                        |live_offsets| read_columns(table, state, &block, live_offsets, paths);
+                    let columns = table.load_block_value(state, &block, key, read).await?;
+                    Result::Ok((state, block, columns))
+                }));
+                while loads.len() >= max_count
+                    && let Some((state, block, columns)) = loads.next().await.transpose()?
+                {
+                    add_block(state, block, columns)?;
+                }
             }
-            state.deletions.iter().for_each(|deletions| offsets -= &deletions.offsets);
-            matches.insert(state.fragment.id, offsets);
+        }
+        while let Some((state, block, columns)) = loads.next().await.transpose()? {
+            add_block(state, block, columns)?;
+        }
+        for state in table.state.fragments.values() {
+            let offsets = matches.entry(state.fragment.id).or_default();
+            state.deletions.iter().for_each(|deletions| *offsets -= &deletions.offsets);
         }
         let memory = table
             .searcher
@@ -72,27 +101,36 @@ impl Selection {
             .memory
             .track(matches.values().map(RoaringBitmap::serialized_size).sum());
         let row_count = matches.values().map(RoaringBitmap::len).sum();
-        Ok(Self { matches: Some((matches, memory)), row_count, live_row_count })
+        Ok(Self { offsets: matches, row_count, live_row_count, _memory: memory })
+    }
+}
+
+impl Selection {
+    pub async fn new(table: &PinnedTable, filter: Option<&Filter>) -> Result<Self> {
+        let Some(filter) = filter else { return Ok(Self(None)) };
+        Ok(Self(Some(Matches::find(table, filter).await?)))
     }
 
     pub fn is_cheaper_than_index(&self, column: VectorColumn) -> bool {
-        self.row_count <= self.live_row_count / SELECTIVE_DIVISOR
-            && self.row_count * column.get_vector_bytes() as u64 <= MAX_SELECTIVE_BYTES
+        self.0.as_ref().is_some_and(|it| {
+            it.row_count <= it.live_row_count / SELECTIVE_DIVISOR
+                && it.row_count * column.get_vector_bytes() as u64 <= MAX_SELECTIVE_BYTES
+        })
     }
 
     /// The live rows for each selected one.
     pub fn get_inverse_selectivity(&self) -> f64 {
-        self.live_row_count as f64 / self.row_count.max(1) as f64
+        self.0.as_ref().map_or(1.0, |it| it.live_row_count as f64 / it.row_count.max(1) as f64)
     }
 
     /// The row must be live.
     pub fn contains_row(&self, fragment_id: FragmentId, offset: u32) -> bool {
-        self.matches.as_ref().is_none_or(|(matches, _)| matches[&fragment_id].contains(offset))
+        self.0.as_ref().is_none_or(|matches| matches.offsets[&fragment_id].contains(offset))
     }
 
     pub fn list_offsets(&self, state: &FragmentState) -> RoaringBitmap {
-        match &self.matches {
-            Some((matches, _)) => matches[&state.fragment.id].clone(),
+        match &self.0 {
+            Some(matches) => matches.offsets[&state.fragment.id].clone(),
             None => list_live_offsets(state, 0..state.fragment.physical_row_count),
         }
     }
@@ -109,11 +147,10 @@ async fn read_columns(
     if paths.is_empty() {
         return Ok((Vec::new(), 0));
     }
-    let codec = &table.source.schemas.codec;
     let mut names: Vec<_> = paths.iter().map(|path| path.column_name.clone()).collect();
     names.sort_unstable();
     names.dedup();
-    let projection = codec.project(&names)?;
+    let projection = table.source.schemas.codec.project(&names)?;
     let (mut parts, mut size_bytes) = (vec![Vec::new(); paths.len()], 0);
     let mut memory = table.searcher.runtime.memory.track(0);
     let mut add_rows = |rows: &[bytes::Bytes]| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pennon_cache::Admission;
 use pennon_core::{Fragment, FragmentState, Result, ensure};
-use pennon_search::{ENGINE_ADVICE, Metric, Query, VectorColumn};
+use pennon_search::{ENGINE_ADVICE, Metric, Probe, ProbeOrder, Query, VectorColumn};
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -89,14 +89,11 @@ impl<'a> UncoveredRows<'a> {
         Ok(rows)
     }
 
-    /// The assigned rows in `partitions` that are live and selected.
-    pub fn list_assigned_rows(
-        &self,
-        selection: &Selection,
-        partitions: &[u32],
-    ) -> FragmentRows<'a> {
-        let mut is_probed = vec![false; partitions.iter().max().map_or(0, |it| *it as usize + 1)];
-        partitions.iter().for_each(|partition| is_probed[*partition as usize] = true);
+    /// The assigned rows in the partitions of `probes` that are live and selected.
+    pub fn list_assigned_rows(&self, selection: &Selection, probes: &[Probe]) -> FragmentRows<'a> {
+        let partitions = probes.iter().map(|probe| probe.partition as usize);
+        let mut is_probed = vec![false; partitions.clone().max().map_or(0, |it| it + 1)];
+        partitions.for_each(|partition| is_probed[partition] = true);
         let mut rows = FragmentRows::new();
         for (state, first_offset, assignments) in &self.assigned_blocks {
             let mut offsets = RoaringBitmap::new();
@@ -137,7 +134,9 @@ async fn assign_rows(
                 let mut vector = Vec::new();
                 column.decode_vector(bytes, &mut vector);
                 if let Ok(query) = Query::new(vector, metric) {
-                    let partition = centroids.find_nearest_partitions(&query, 1)[0];
+                    let mut order = ProbeOrder::new(centroids, &query);
+                    order.sort_probes(1);
+                    let partition = order.get_probes(0..1)[0].partition;
                     partitions[(reference.offset - block.offsets.start) as usize] = partition;
                 }
             }

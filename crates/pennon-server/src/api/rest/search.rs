@@ -145,7 +145,7 @@ pub(super) async fn query_table(
 async fn encode_hits(
     fetcher: Arc<Fetcher>,
     memory: Arc<MemoryBudget>,
-    SearchHits { mut fetch, distances }: SearchHits,
+    SearchHits { mut fetch, distances, .. }: SearchHits,
     offset: usize,
     has_row_ids: bool,
 ) -> Result<(Version, Bytes)> {

@@ -339,6 +339,7 @@ async fn list_manifests(
     }
     if let Some(abridgement) = abridgement.filter(|abridgement| abridgement.is_started()) {
         let head = services.tables.get_table_state(&table, abridgement.head_version).await?;
+        abridgement.mark_index_upkeep(&services.tables, info.id, &mut versions).await?;
         abridgement.filter_versions(&mut versions, &head);
         last_version
             .take_if(|last| abridgement.is_second_pass && *last <= abridgement.known_version);
