@@ -97,5 +97,4 @@ A model checked each suspicion against the journal, the code or real processes.
 ## After zones, key shards and search
 
 - `large-table.toml` had a p99 of 6.8 ms in 50 s at 146fe1b3, and 48 ms in 80 s at 553c9389, with 14 degraded seconds from 11 s after the node's return. One run each, and not traced.
-  Key shards, the refill's pacing and its parallel writes lie between them.
   It did not recur in three later runs: see [refills.md](refills.md#the-large-table-from-disk).
