@@ -70,7 +70,16 @@ so it now takes no lease, and derives the state from the delta. That leaves five
 | Before | 1,845 | 787, 148, 1,525 |
 | After | 2,088 | 576, 116, 1,342 |
 
-Each is one run, and includes about 3.5 s in which the client processes start. After that, the second used all 8 cores, for about 2,900 creates a second. **3,000 are not shown.**
+Each is one run, and includes about 3.5 s in which the client processes start.
+
+Two whole runs of `benchmarks/many_tables.py` with that change, and 100,000 tables:
+
+| Machine | Creates a second | Idle cores: cache nodes, leader | Restart with a warm disk, and with an empty one |
+|---|---|---|---|
+| 8 idle cores, with `--settling-s 10` | 3,422 | 0.078 and 0.068, 0.082 | 2.4 s and 2.8 CPU-s, 4.1 s |
+| 24 cores at a load average of 100 to 180 | 955 | 0.051 and 0.052, 0.048 | 15.7 s and 2.2 CPU-s, 26.8 s |
+
+A create takes 1.6 ms of the service's CPU time, in a flat profile. The next step would be to record the export with the commit, which needs a new apply rule.
 
 ## The catalog alone
 
