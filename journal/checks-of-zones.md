@@ -21,6 +21,11 @@ window. With session consistency as a control, it reported a stale read. These r
 that got no deltas. 4bdc4443 fixes it. Over a dozen attempts, each resuming a node with hundreds of idle tables as its new session installed
 them, did not reproduce it, so it has no case.
 
+**Whole zones.** At 38b78ddf the three independent checkers ran for 120 to 150 s each, with zones killed, wiped, paused, cut off in each direction and restarted with old disks, and with every idle
+small table closed. Two of them predate the version gap of a restore and report it, so their last phase wiped the caches in its place. In 32 faults no commit was lost and no answer was wrong.
+One audit listed version 1 of a table, 200 s after its replacement with a retention of 90 s, and then found it expired. Probably an export had kept it until then, which was not confirmed.
+`bench history` now has those faults, and two runs with 57 faults had no violation. Neither had 60 seeds of the simulation's `zone-faults`.
+
 **A forwarded log could disagree with a committed entry.** With five voters, a heartbeat of a later leader can commit an older entry on a voter that has no entry of that leader.
 openraft takes every index up to the commit for a match, so it would keep that entry and append the rest of a conflicting log after it. No commit is lost, since a majority has
 the later leader's entry, but two logs would end alike and differ before. The voter now refuses such a request. This was found by reading, and only the comparison has a test.

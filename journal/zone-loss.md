@@ -8,10 +8,32 @@ So the cause was something that only a death does. `PENNON_BENCH_LOG` gives each
 | The bench deleted the dead nodes' files on the survivors' disk | On ext4 with `discard`, unlinking 2.5 GB delayed every direct 8 KiB read by 14 to 28 ms for 0.4 s | The directory is deleted at once, and the blocks are freed 2 MiB at a time. That left 26, 23 and 20 late pinned fetches of 1,750, where 17 are allowed |
 | A client released all sockets of the dead nodes at once | Those fetches began 50 to 65 ms after the kill, when the kernel closed the dead processes' sockets, and ended together on all four nodes. A run on tmpfs had the same stall. In isolation, closing 750 such sockets takes 9 to 15 ms, and reading their end 2 | A failed connection is closed for its callers at once, and its socket is released at a random time within 1 s |
 
+**The second change has not run with the whole workload.** On 8 cores and tmpfs, with other commits between the builds:
+
+| Run | Before | After |
+|---|---|---|
+| 200,000 rows, four kills: late fetches of any kind in each kill's first 300 ms | 58, 80, 67, 66 | 30, 19, 35, 83 |
+| 20,000 tables before and 40,000 after, 2,000 connections: late pinned fetches in the kill's second | 13 and 22 | 0 |
+
 The first is a change of the load generator: a real zone's disks are not the survivors'. A generator that deletes gigabytes at once on a shared disk will still degrade that second.
 
 **Wrong guesses.** The dying processes keep their sockets open for 50 ms while their memory is freed, but hedges cover that as they do a pause.
 A run with 400,000 rows passed, because its files and its stall were smaller.
+
+## 100,000 tables
+
+One run of `many-tables-zone-loss.toml` at 033d1fd0, before the second change, **failed**, with no violation and no failed fetch. Its counted p99 was 9.9 ms.
+
+| Second | Late pinned fetches of 4,000 (40 allowed) | Cause |
+|---|---|---|
+| The pause | 200 | Not traced. With 8,000 tables at the same rate there were 1 to 23, mostly in the 30 ms after the election |
+| The kill | 366 | Probably the release of 5,000 sockets on one thread |
+| 12, 17, 22 and 32 s after the kill | 71 to 210 | Not traced. The two cache nodes that returned after 15 s refill on the shared disk. The period of 5 s is that of the kernel's writeback, and a run on tmpfs did not have it |
+
+- Releasing the `latest` backlog at 1.5 times its arrival rate in place of 3 gave 8, 9 and 1 late pinned fetches against 23, 1 and 6. It was not kept.
+- A client asks for all placements if the answering node has restarted since its epoch. It now does so 1,024 at a time. That was found by reading, and its gain is not measured.
+- **What stands in the way.** A fifth of that workload's fetches open a table, on background threads of low priority. In the log of slow requests of a run on 8 busy cores, that stage was usually
+  the longest, at 13 to 25 ms. The return of the empty zone degraded one pinned second there. Building the index and the keys of the smallest tables on the fetch's thread is the next thing to try.
 
 ## Restarts
 
