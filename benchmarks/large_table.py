@@ -34,7 +34,7 @@ import pennon
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests"))
 
 from cluster import BINARY, Cluster, start_cluster, wait_until
-from node_process import Node, read_metric, start_node, stop_node
+from node_process import Node, read_metric, read_peak_resident_bytes, start_node, stop_node
 
 TABLE_NAME = "large"
 CACHE_NODE_COUNT = 6
@@ -328,6 +328,7 @@ class Benchmark:
         report(
             "usage",
             ram_mib=ram_mib,
+            peak_mib=[read_peak_resident_bytes(node) >> 20 for node in self.caches],
             disk_mib=disk_mib,
             index_mib=max(read_node_mib("index_bytes")),
             history_mib=max(read_node_mib("history_bytes")),
