@@ -47,6 +47,7 @@ ROWS_PER_EDIT = 1000
 PROGRESS_INTERVAL_S = 10
 FIRST_KEY_ROW_ID = 2**64 - 2**32
 SCATTERING_MULTIPLIER = 0x9E37_79B9_7F4A_7C15
+MAX_IDLE_CORE_COUNT = 0.5
 MAX_P99_MS = 15
 MAX_DEVIATION = 0.25
 MAX_COST_RATIO = 1.5
@@ -191,6 +192,9 @@ class Benchmark:
             warmed_mib=self.sum_metric("warmed_bytes_total") >> 20,
         )
 
+    def is_idle(self) -> bool:
+        return self.measure_cpu_s(2) < 2 * MAX_IDLE_CORE_COUNT
+
     def edit_rows(self) -> None:
         """Upserts uniformly random rows, until their number is `--edit-share` of the table's."""
 
@@ -201,6 +205,7 @@ class Benchmark:
         edit_count = int(self.options.edit_share * self.row_count / ROWS_PER_EDIT)
         started_at, started_cpu_s = time.monotonic(), read_cpu_s(self.caches + self.voters)
         run_steps("editing", upsert_rows, edit_count, self.options.writers)
+        wait_until(self.is_idle, "the merges have ended", timeout_s=600)
         cpu_s = read_cpu_s(self.caches + self.voters) - started_cpu_s
         report(
             "edits",
@@ -437,6 +442,8 @@ def run_benchmarks(options: argparse.Namespace, directory: Path) -> bool:
         report("ram_share", large=costs.ram_share, reference=reference_costs.ram_share)
         for name in ["request_cpu_us", "commit_cpu_us"]:
             ratio = getattr(costs, name) / getattr(reference_costs, name)
+            # Work in the idle period has then spoiled the measurement.
+            ratio = ratio if min(ratio, getattr(costs, name)) > 0 else float("inf")
             checks.append(Check(name.replace("_us", "_ratio"), ratio, MAX_COST_RATIO))
     report("passed", **{it.name: it.value for it in checks if it.value <= it.limit})
     failures = {it.name: it.value for it in checks if it.value > it.limit}

@@ -91,8 +91,8 @@ has three quarters of the nodes' CPU time on the background threads, and no func
 
 ## Not solved
 
-- A voter still holds the row id and the lineage of each upserted row: about [6 B a row](catalog-memory.md) with the sample workloads' mix. A merge of a base fragment with
-  all later rows of its range would make the ids one run again, and the locator's blocks too. That needs upserted rows to be cut at the base fragments' boundaries.
+- A voter still holds the row id and the lineage of each upserted row: about [6 B a row](catalog-memory.md) with the sample workloads' mix. [Range merges](range-merges.md)
+  have since bounded that for narrow rows.
 - Key runs are not in the store. If both holders of a slice are lost, a new one reads the whole key column.
 - A table that fits half a node has no key shards, however many rows it has.
 - When keys are first partitioned, lookups wait until their runs have been cut.

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use pennon_core::TablePlacement;
+use pennon_core::{NodeId, TablePlacement};
 use pennon_index::DirectoryBuilder;
 
 use crate::pages::MIN_CACHED_RUN_ROW_COUNT;
@@ -73,10 +73,10 @@ impl KeyBudget {
     }
 
     /// A table with more listed keys is paged, however much room the node has.
-    pub fn get_max_key_count(&self, shard_map: Option<&TablePlacement>) -> usize {
+    pub fn get_max_key_count(&self, shard_map: Option<&TablePlacement>, own_id: NodeId) -> usize {
         let key_count = match shard_map {
             None => self.max_table_row_count,
-            Some(placement) if placement.has_key_shards() => 0,
+            Some(placement) if placement.has_key_shards() || !placement.is_holder(0, own_id) => 0,
             Some(_) => SHARDED_TABLE_FACTOR * self.max_table_row_count,
         };
         key_count.min(MAX_RESIDENT_ROW_COUNT)

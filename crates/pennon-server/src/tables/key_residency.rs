@@ -157,7 +157,8 @@ impl TableRegistry {
         let Some(index) = table.head_index.load_full() else { return KeyDemand::default() };
         let shard_map = self.cluster.find_shard_map(table.get_id());
         shard_map.iter().for_each(|placement| self.follow_key_placement(table, placement));
-        let max_key_count = self.key_budget.get_max_key_count(shard_map.as_deref());
+        let max_key_count =
+            self.key_budget.get_max_key_count(shard_map.as_deref(), self.cluster.info.id);
         self.measure_page_ratios(table, &index).await;
         let request_count = table.fetch_count.load(Relaxed) + table.get_version().0;
         let requests_per_s = keys.activity.lock().update_rate(request_count);
@@ -269,8 +270,10 @@ impl TableRegistry {
         let _eviction_guard =
             is_evicted.then(|| scopeguard::guard((), |()| keys.is_evicted.store(false, Relaxed)));
         let (budget, slices) = (&self.key_budget, self.cluster.find_key_slices(table.get_id()));
-        let max_key_count =
-            budget.get_max_key_count(self.cluster.find_shard_map(table.get_id()).as_deref());
+        let max_key_count = budget.get_max_key_count(
+            self.cluster.find_shard_map(table.get_id()).as_deref(),
+            self.cluster.info.id,
+        );
         // The merges of small commits then build no run, and change no plan of a lookup.
         let keeps_small_fragments = !is_evicted && budget.has_room() && table.has_used_keys();
         let choose_paging = |index: &mut RowIndex| {

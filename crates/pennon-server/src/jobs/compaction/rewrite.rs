@@ -39,6 +39,8 @@ const MAX_UNCUT_BYTES: u64 = 64 << 20;
 /// The files of one merge whose uploads finish together.
 const UPLOAD_CONCURRENCY: usize = 16;
 const LINEAGE_READ_CONCURRENCY: usize = 8;
+/// The decoded column, and Lance's run for each row that was updated by itself.
+const LINEAGE_READ_BYTES_PER_ROW: usize = 96;
 const MAX_PENDING_UPLOAD_BYTES: usize = 16 << 20;
 
 /// A file whose upload lacks its last request.
@@ -242,6 +244,8 @@ async fn restore_lineage(
             let (fragment, schema) =
                 (Arc::make_mut(&mut source.fragment), &row_source.schemas.lance);
             let offsets = 0..fragment.physical_row_count;
+            let _memory =
+                compactor.runtime.memory.track(offsets.len() * LINEAGE_READ_BYTES_PER_ROW);
             let files = (compactor.pages)
                 .open_range_reader(row_source, fragment, &offsets, Priority::Maintenance)
                 .await?;
