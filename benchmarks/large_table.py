@@ -42,6 +42,8 @@ CACHE_NODE_COUNT = 6
 NODE_DISK_BYTES_PER_ROW = 20
 NODE_MEMORY_BYTES_PER_ROW = 5
 MIN_MEMORY_BYTES = 256 << 20
+# The small table then exceeds half a node, and is on all six as the large one is.
+MIN_DISK_BYTES = 160 << 20
 ROWS_PER_UPSERT = 4
 ROWS_PER_EDIT = 1000
 PROGRESS_INTERVAL_S = 10
@@ -173,6 +175,7 @@ class Benchmark:
         started_cpu_s = [read_cpu_s(nodes) for nodes in (self.caches, self.voters)]
         results = run_steps("loading", append_block, block_count, self.options.loaders)
         duration_s = time.monotonic() - started_at
+        wait_until(lambda: max(self.get_placement())[0], "the table has several shards")
         self.block_indexes = sorted(range(block_count), key=results.__getitem__)
         first_ms, *_, last_ms = [it[:, 1].mean() for it in np.array_split(np.array(results), 10)]
         report(
@@ -403,7 +406,7 @@ def start_benchmark(
 ) -> Iterator[Benchmark]:
     """Yields a cluster that has loaded `row_count` rows."""
     memory_bytes = max(MIN_MEMORY_BYTES, int(options.memory_bytes_per_row * row_count))
-    disk_bytes = max(MIN_MEMORY_BYTES, int(options.disk_bytes_per_row * row_count))
+    disk_bytes = max(MIN_DISK_BYTES, int(options.disk_bytes_per_row * row_count))
     arguments = [
         *("--catalog-nodes", "3", "--cache-nodes", str(CACHE_NODE_COUNT), "--zones", "3"),
         *("--memory-bytes", str(memory_bytes), "--disk-bytes", str(disk_bytes)),

@@ -21,6 +21,9 @@ Six cache nodes, 1,000 fetches and about 180 upserts a second, one run each. **N
 A second run of the second column had 13.6 ms in its refill, and the 219 ms were not traced. The node at 33% is the writer, *below* the mean:
 the load's buffers and staged rows evicted its pages, and uniform reads refill RAM slowly.
 
+The small table is on all six nodes too. In one run it kept one shard on two nodes, and an upsert took 1.7 ms against 3.3 ms:
+**a commit's cost follows the number of the table's nodes.**
+
 So an unedited table costs each node 0.1 B a row, and a request's cost follows its disk reads. Three things did follow the rows: the load, the keys
 ([key-sequences.md](key-sequences.md)) and the metadata of upserted rows ([range-merges.md](range-merges.md)).
 
