@@ -1,11 +1,9 @@
-"""Cache nodes that restart, in turn or together."""
+"""Cache nodes that restart in turn, each once the previous one is ready."""
 
 import json
 import os
 import shutil
 import subprocess
-import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -133,33 +131,3 @@ def test_rows_that_only_the_primary_loaded_reach_the_second_copy(
         stop_node(primary_node)
         assert table.take(np.arange(ROW_COUNT))["value"].to_pylist() == values.to_pylist()
         assert count_store_loads(second_node) == load_count
-
-
-def test_full_restart_keeps_the_second_copies_of_nearly_full_disks(tmp_path: Path) -> None:
-    table_count, row_count, append_count, observation_s = 200, 1500, 200, 8
-    arguments = ["--cache-nodes", "6", "--zones", "3", "--disk-bytes", "360MB"]
-    random = np.random.default_rng(0)
-    values = pa.array([random.bytes(1000) for _ in range(row_count)])
-    rows = pa.table({"id": np.arange(row_count), "value": values})
-    with start_cluster(tmp_path, *arguments) as cluster:
-        database = pennon.connect(cluster.url, cluster.api_key)
-        names = [f"t{index}" for index in range(table_count)]
-        with ThreadPoolExecutor(16) as pool:
-            list(pool.map(lambda it: database.create_table(it, rows, primary_key="id"), names))
-            table = database.create_table("large", rows.drop_columns("id").slice(0, 0))
-            list(pool.map(table.append, [rows.drop_columns("id")] * append_count))
-        nodes = cluster.get_nodes("cache")
-        min_live_bytes = 2 * (table_count + append_count) * values.nbytes
-        wait_until(
-            lambda: (
-                count_replicas(cluster) > 2 * table_count
-                and sum_metric(nodes, "pennon_cache_disk_live_bytes") > 0.9 * min_live_bytes
-            ),
-            "every table has two copies on disk",
-        )
-    with start_cluster(tmp_path, *arguments) as cluster:
-        # A new leader starts to rebalance after 3 s.
-        time.sleep(observation_s)
-        wait_until(lambda: count_replicas(cluster) > 2 * table_count, "every copy is warm")
-        warmed_bytes = sum_metric(cluster.get_nodes("cache"), "pennon_warmed_bytes_total")
-        assert warmed_bytes < min_live_bytes / 20

@@ -1,6 +1,8 @@
 //! Measures how much larger a table is in the cache than in its files, for the catalog's placement.
 //! A file of narrow rows takes a few bytes for each, and their row and key pages take about 40.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use pennon_cache::Admission;
 use pennon_core::{PageRatios, TableState, Version};
 use pennon_index::RowIndex;
@@ -44,6 +46,10 @@ impl Table {
 impl TableRegistry {
     /// Call it about once a second for a table that changes or is read.
     pub(super) async fn measure_page_ratios(&self, table: &Table, index: &SharedRowIndex) {
+        // Any other node would find too few rows, and try again every second.
+        if !table.is_warm.load(Relaxed) {
+            return;
+        }
         let has_key_pages = table.keys.get_maintained_slices().is_some()
             || table.has_used_keys() && index.read(RowIndex::is_paging_keys).await;
         let inputs = Some((table.get_version(), has_key_pages));

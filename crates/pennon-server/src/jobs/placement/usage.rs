@@ -85,11 +85,16 @@ impl UsageMeter {
                 || usage.is_small
                     && tables.has_many_tables(0)
                     && placed_table.is_none_or(PlacedTable::is_whole_and_warm);
-            if check_use(&table) || is_placed && (offered_count > 0 || is_changed) {
+            // A round of maintenance holds every table, so a holder only postpones the closing.
+            let (was_opened, is_held) = (take_opened_mark(&table), is_held(&table));
+            if was_opened
+                || is_held && is_closable
+                || is_placed && (offered_count > 0 || is_changed)
+            {
                 usage.used_at = now;
             } else if is_closable {
                 idle_small_tables.push((usage.used_at, table.clone()));
-            } else if placed_table.is_none() && now - usage.used_at > IDLE_TIMEOUT {
+            } else if placed_table.is_none() && !is_held && now - usage.used_at > IDLE_TIMEOUT {
                 placer.tables.close_table(&table);
                 continue;
             }
@@ -131,7 +136,7 @@ impl UsageMeter {
                 let keys = fragments.iter().flat_map(FragmentPages::iter_extent_keys).collect();
                 tables.small_tables.record_open_table(&table, keys);
             }
-            if !check_use(&table) {
+            if !(take_opened_mark(&table) || is_held(&table)) {
                 placer.tables.close_table(&table);
                 self.usages.remove(&table.get_id());
                 metrics::counter!("pennon_closed_small_tables_total").increment(1);
@@ -187,8 +192,12 @@ impl UsageMeter {
     }
 }
 
-/// Whether the table was opened since the last call, or is held by others than the registry and
-/// the caller.
-fn check_use(table: &Arc<Table>) -> bool {
-    table.was_opened.swap(false, Ordering::Relaxed) || Arc::strong_count(table) > 2
+/// Whether the table was opened since the last call.
+fn take_opened_mark(table: &Table) -> bool {
+    table.was_opened.swap(false, Ordering::Relaxed)
+}
+
+/// Whether others than the registry and the caller hold the table.
+fn is_held(table: &Arc<Table>) -> bool {
+    Arc::strong_count(table) > 2
 }
