@@ -11,3 +11,75 @@ One machine of 32 cores and 80 GB of disk cannot answer these:
 After the fixes that the first runs led to:
 
 4. Do the 3 billion rows now serve Hubline's rates, and does a zone that returns keep its copies?
+
+## The machines
+
+Virtual machines on shared hosts: 15 cache nodes of 8 cores, 32 GB of RAM and 24 GB of disk in three zones, 5 voters, 10 members of the store simulator, a
+coordinator and 23 workers. Their traffic passes through tunnels on their own cores. That costs about 45 µs a packet, and no node sent more than 400 MB/s.
+The least round trip is 2 ms. The builds had no LTO. Each figure is one run.
+
+**This is not the full size.** 3 billion rows of 4.3 KB are 13 TB. One workload has all the rows and rates, with 16-byte rows that fit in RAM. The
+other has 100 GB of full rows on disk. For the table below, the 3 of 18 cache machines and 5 of 28 worker machines with the most steal time were left out. That took
+the bare server's p99 from 22.7 to 14.0 ms.
+
+Every machine recorded `/proc/stat`, each thread's `schedstat`, its disk and its link once a second, and each node's metrics every 5 s. A worker finished a phase when it had sent or received 99%
+of that phase's bytes. Stages are from `pennon_*_stage_seconds`.
+
+## Where the time goes
+
+`three-billion-rows.toml` at 63459efa with the placement fixes below: 200,000 fetches and 4,000 commits a second, with 40 writers. The fetch and commit rows are the 80 s after the placement had settled,
+except that the pinned fetches' percentiles cover all 120 s. Shares are of the median cache node's 8 cores. Computing is Pennon's CPU time, and sending is the rest of the machine's, which is mostly the tunnel.
+
+| Phase | Took | Limit, and how it was counted | Half, 90%, last; or typical, slowest 1% | Computing | Sending | On disk | Waiting, and for what | Why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| Load of 3 billion rows | 80 s | 32 s: 87 GB from clients and 105 GB of second copies, at 400 MB/s a node | 61, 68, 81 s | 39% | 18% | 205 MB/s, busy 36% of the time | 43% idle: the bench's window of 1 GiB, and uploads | More work: the last worker sent 6.5 GB and the median one 3.7, since a table has one loader |
+| Reading every row back | 127 s | 21 s: 126 GB at 400 MB/s a node | 126, 126, 126 s | 23% | 18% | 117 MB/s of writes, 16% | 59% idle: the workers' single threads, and 200 GB of needless copies on the same links | No tail |
+| Pinned fetch | 6.8 ms | 4.5 and 14.0 ms: the bare server at the same rate | 6.8, 28.0 ms | 21%, of which 7% is the RPC threads | 23% | No reads | In the node a fetch takes 0.025 ms, and 0.25 at the p99. An RPC pass takes up to 3 ms at the p99. The rest is the link and the two tunnels | The first 25 s, while copies filled the links. One cache machine lost 1.1 cores to its host |
+| All fetches, half at `latest` | 8.9 ms | The bare server and, for `latest`, one round trip: about 6 and 17 ms | 8.9, 29 ms | The same | The same | No reads | The barrier: a mean of 5.9 ms, up to 25 at the p99. The leader sent 31 MB/s of feed over the same link | Waiting for the leader |
+| Commit | 121 ms | 70 and 100 ms: one PUT of 40 to 90 ms and two round trips | 121, 169 ms | 1% | | 14 MB/s, 6% | Upload 70 ms, catalog 26, the next shared PUT 11 | The store's slowest requests |
+| Fetch of full rows from disk, 20,000/s, at 1e19ebe2 on unselected machines | 5.7 ms | 2.1 and 19.7 ms: the bare server, from RAM | 5.7, 22.8 ms | 7% | 13% | 8,850 reads/s, busy 25% | A later build: disk 1.1 ms, barrier 2.9 ms. A fetch is 1.7 requests | Slower machines: one lost 3.8 of 8 cores to its host, and clients avoided it |
+
+So the steady state is within twice the limit, and misses 15 ms. The machines mostly wait, and less CPU for a fetch would not help. **What stands in the way is the link**:
+the bare server alone takes 14 of the 15 ms, and anything else that uses a link adds to every fetch on it. The faults below cost far more than the steady state does.
+
+Full rows did not reach Hubline's rate. At 50,000 fetches/s the p99 was 67 ms, and at 100,000 it was 146 to 283 ms, with 315 MB/s leaving each node and its disk busy half of the time.
+
+## Faults
+
+A second counts if its p99 exceeds the limit. At 15 ms every second counts, with or without a fault, so the limit here is twice the bare server's p99.
+
+| 100 GB of full rows, 20,000 fetches/s, before the fixes below | Seconds over 40 ms | Failed fetches |
+|---|---|---|
+| No fault | 0 of 19 | 0 |
+| The leader's zone is cut off for 60 s | 13 of 61. Two had a p99 over 61 ms: 737 and 418 | 0 |
+| It returns | 26 of 30 | 48 |
+| Another zone is killed for 60 s | 62 of 62 | 207,825 |
+| It returns | 25 of 53 | 0 |
+| 2% packet loss in one zone | 44 of 65 | 0 |
+| All nodes lose power | 77 of 80. Over 1% of the fetches failed for 37 s | 303,190 |
+| The voters and three cache nodes restart in turn | 37 of 90 | 2,389 |
+
+| 3 billion rows, 200,000 fetches/s | Median second's p99 | Failed fetches |
+|---|---|---|
+| No fault | 30 ms | 0 |
+| The leader's zone is cut off | 41 ms. The first three seconds had over 300 ms | 8,833 |
+| After 60 s, its shards are copied | 274 ms | 1 |
+| It returns after 75 s. Another zone is killed 30 s later | Over 1 s, for 38 s | 1,085,181 |
+| The rest of that outage, and that zone's return | 77 ms | 363 |
+
+No run had a violation.
+
+## What the runs found
+
+| Finding | Cause | Result |
+|---|---|---|
+| At 1e19ebe2, 32 concurrent appends of a million rows to one table got no answer in 92 s. With fewer, the load took 279 s | Bulk claims were compared under a mutex, and every key went to the leader | Fixed: 80 s |
+| At 1e19ebe2 the 3 billion rows answered 53% of 200,000 fetches/s, and then 56% of 50,000 | Resident keys of 2,300 tables evicted each other: 17 million keys were loaded a second. The disks were overfull, as tables under 1/256 of a disk were planned at the size of their files. The shares of the two causes were not separated | Fixed: consecutive keys are computed, resident keys are admitted by benefit, and every table over 1 MiB is measured. **Scattered keys were not run at this size** |
+| After a clean restart of all nodes, each copied 2.5 to 11 GB | A starting node had listed no table yet, so its whole disk counted as overhead, and the planner dropped second copies | Fixed. On one machine with 5.2 GB cached, alternately: 2.4, 2.5 and 2.0 GB were copied before, and 0 twice after. Three attempts at a small test passed on the old build too, so it has none |
+| A zone that returned after `replication_delay_s` deleted its disks' contents, and the next zone's loss failed 30% of the fetches | The planner took lost nodes off every shard at once | Fixed: a lost node stays listed until the shard has two other copies. The returning nodes then kept 10 to 13 of their 15 GB |
+| Each node had 1,900 of the 2,400 tables open, and 330 placed | They were opened while the links were full. A round of maintenance held every table, which counted as a use. My measuring of every table's size had made those rounds take 2 of every 3 s | Fixed, after the runs above. It caused most of the feed's 31 MB/s |
+| Copies at 100 MB/s a node took the p99 from 30 to 250 ms | The pacer saw the disk and the RPC threads, and not the link | See [refills.md](refills.md) |
+| A returning zone stopped the healthy nodes' sessions for 6 s | By reading: its nodes asked the leader for all their histories at once | See [silent-nodes.md](silent-nodes.md) |
+| Reading the tables one after another moved 200 GB, and the start of the traffic 60 GB | The planner copies a hot shard at once, whether or not the load will outlast the copy | Open |
+| With 300 writer clients on one machine the commit p99 was 4 s, while the nodes took 132 ms | That machine's tunnel was full, at 70,000 packets a second | The later runs have 40 writers. The packets were not classified: the suspect is the pings that each late request starts |
+| The leader gave way five times in three minutes with no fault | I blamed the rule. The samples showed that two transfers left a voter whose host had taken half of its cores. Two at the start of the load gained nothing | Left |
