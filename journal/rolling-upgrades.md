@@ -29,3 +29,15 @@ prevents a finalization, which is intended: it might come back with the previous
 - Nothing checks that a new record or field of the state is gated by the cluster version. `format_compatibility` checks only that it can be decoded.
 - A command's digest still covers its fields, so a command may gain none.
 - Old log entries still replay under their own rules in the state machine.
+
+## The benchmark
+
+`tests/upgrade_benchmark.py` with `duration_s=115`: 27 restarts of 3 voters and 6 cache nodes, 2 s apart, under 3,500 fetches and 300 commits a second. All processes
+shared 8 cores of a machine that was compiling on its other 24. One run each. Neither had a failed request or a violation.
+
+| Data on | Fetch p99, ms | Slowest fetch, ms | Degraded seconds |
+|---|---|---|---|
+| The disk of the builds | 11.8 | 212 | 7, with up to 31% late |
+| tmpfs | 3.8 | 32 | 2, with 1% and 2% late |
+
+The target is none. The cause was not traced: a starting node competes for the same cores, and the difference between the runs points to the shared disk. It needs a run on an idle machine.

@@ -38,8 +38,10 @@ def test_stages_and_the_log_attribute_a_slow_commit_to_its_upload(tmp_path: Path
         assert float(stages_ms["upload"]) >= 1000
         assert abs(sum(map(float, stages_ms.values())) - event["total_ms"]) < 0.1
 
-        assert table.take(keys=[3]).num_rows == 1
-        assert cluster.sum_metric('pennon_fetch_seconds_count{caller="client",outcome="ok"') == 1
+        database = pennon.connect(cluster.url, api_key=cluster.api_key)
+        assert database.open_table("slow").get(keys=[3]).num_rows == 1
+        # A hedge counts too.
+        assert cluster.sum_metric('pennon_fetch_seconds_count{caller="client",outcome="ok"') >= 1
         assert cluster.sum_metric('pennon_fetch_stage_seconds_count{stage="barrier"}') >= 1
 
 
