@@ -21,7 +21,7 @@ from cluster import RemoteTable, start_cluster, wait_until
 import pennon
 
 ROW_COUNT, VECTOR_SIZE, PROCESS_COUNT, WRITER_COUNT = 10_000, 768, 4, 200
-EDITS_PER_S = 200
+EDITS_PER_S, MAX_RECORD_BATCH_ROW_COUNT = 200, 2000
 
 
 def build_vectors(row_count, seed):
@@ -139,7 +139,8 @@ def measure_backfill(cluster, options):
         )
 
     def update_batch(keys):
-        table.update(pa.table({"id": keys, "vector_2": new_vectors[: len(keys)]}))
+        rows = pa.table({"id": keys, "vector_2": new_vectors[: len(keys)]})
+        table.update(pa.Table.from_batches(rows.to_batches(MAX_RECORD_BATCH_ROW_COUNT)))
 
     with edit_in_background(cluster, table, options.row_count):
         table.add_columns(pa.field("vector_2", vectors.type))

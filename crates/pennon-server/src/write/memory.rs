@@ -112,6 +112,16 @@ impl WorkingMemory {
         }
     }
 
+    /// As [`Self::acquire`], for optional work. `None` if it would wait, or if others do.
+    pub fn try_acquire(mut self) -> Option<Self> {
+        if self.budget.is_contended(MemoryClass::Request) {
+            return None;
+        }
+        let reservation = self.budget.try_reserve(MemoryClass::Request, self.initial_bytes).ok()?;
+        self.reservations.push(reservation);
+        Some(self)
+    }
+
     /// Ends a shortage ahead of the pool's queue, for a step that keeps its key lock and `key_bytes`
     /// and has dropped all else. If it returns false, the step must restart.
     pub async fn try_reacquire(&mut self, key_bytes: usize) -> bool {

@@ -8,7 +8,7 @@
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use futures::future::Either;
+use futures::future::{Either, join, join_all};
 use pennon_core::{CommitResult, ErrorKind, KeyList, Result, Version, error};
 use pennon_proto::service::RowSelector;
 use pennon_rows::{may_omit_column, measure_rows};
@@ -22,9 +22,9 @@ use super::{
     keys::KeyListSize,
     memory::{WorkingMemory, run_step},
     spooled_rows::{MIN_SPOOLED_RUN_COUNT, SPOOLED_ROW_BYTES, SpooledRows},
-    staging::{FileBuilder, FileStager, MAX_INLINE_BYTES, StagedRows},
+    staging::{FileBuilder, FileStager, MAX_INLINE_BYTES, SEGMENT_CONCURRENCY, StagedRows},
 };
-use crate::{fetch::FetchedRows, pages::RowBuffer};
+use crate::{fetch::FetchedRows, pages::RowBuffer, runtime::MemoryClass};
 
 /// The size of the stored rows is unknown until some have been read.
 pub(super) const FIRST_READ_ROW_COUNT: usize = 32;
@@ -134,8 +134,16 @@ impl Write<'_> {
                     memory.require_commit(key_size.estimate_list_bytes())?;
                     if merged[index].is_none() {
                         let may_spool = key_size.key_count >= MIN_SPOOLED_RUN_COUNT;
-                        let result =
-                            self.merge_segment(mode, stager, segment, may_spool, memory).await;
+                        let (result, ()) = join(
+                            self.merge_segment(mode, stager, segment, may_spool, memory),
+                            self.merge_ahead(
+                                mode,
+                                stager,
+                                &segments[index + 1..],
+                                &mut merged[index + 1..],
+                            ),
+                        )
+                        .await;
                         merged[index] = Some(match result {
                             // Spooling only saves loads, so its memory must not cause a refusal.
                             Err(error) if may_spool && error.kind == ErrorKind::LimitExceeded => {
@@ -186,6 +194,33 @@ impl Write<'_> {
                 result => return result,
             }
         }
+    }
+
+    /// Stages the first of `segments` at once, as far as memory is free: a write must not wait for
+    /// more while it holds its keys. One that fails is left to its turn, which reports the error.
+    async fn merge_ahead(
+        &self,
+        mode: WriteMode,
+        stager: FileStager<'_>,
+        segments: &[Segment],
+        merged: &mut [Option<MergedSegment>],
+    ) {
+        let budget = &self.writer.runtime.memory;
+        let mut remaining_bytes = budget.get_max_bytes(MemoryClass::Request) / 2;
+        let mut merges = Vec::new();
+        let pending = segments.iter().zip(merged).filter(|(_, merged)| merged.is_none());
+        for (segment, merged) in pending.take(SEGMENT_CONCURRENCY - 1) {
+            let size_bytes = stager.estimate_memory_bytes(segment);
+            let Some(bytes) = remaining_bytes.checked_sub(size_bytes) else { break };
+            let Some(mut memory) = self.writer.create_memory(size_bytes).try_acquire() else {
+                break;
+            };
+            remaining_bytes = bytes;
+            merges.push(Box::pin(async move {
+                *merged = self.merge_segment(mode, stager, segment, true, &mut memory).await.ok();
+            }));
+        }
+        join_all(merges).await;
     }
 
     async fn submit_merged_segments(

@@ -33,7 +33,7 @@ pub const MAX_SLICE_ROW_COUNT: usize = MAX_FILE_ROW_COUNT / SLICE_DIVISOR;
 /// The rows of a file are held converted, concatenated, as row pages and as the file.
 const ROW_COPY_COUNT: usize = 4;
 /// The segments of one write that are staged at a time.
-const SEGMENT_CONCURRENCY: usize = 8;
+pub const SEGMENT_CONCURRENCY: usize = 8;
 /// The rows of one file are split into at most this many, where the format has no null structs.
 const MAX_SPLIT_FILE_COUNT: usize = 1024;
 const SPLIT_FILE_CONCURRENCY: usize = 64;
