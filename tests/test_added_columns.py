@@ -3,9 +3,10 @@
 import itertools
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pyarrow as pa
 import pytest
-from cluster import ApiError, wait_until
+from cluster import ApiError, start_cluster, wait_until
 from rows import make_rows, scan_and_check_take
 
 import pennon
@@ -84,3 +85,25 @@ def test_repeat_gets_its_outcome_and_invalid_columns_are_refused(cluster, table,
     with pytest.raises(ApiError, match="no rows"):
         table.post("add_null_columns", pa.table({"rank": [1]}))
     assert table.get_version() == 2
+
+
+def test_update_of_many_segments_keeps_the_order_and_the_other_columns(tmp_path):
+    """The node has the memory to stage several segments at once."""
+    keys = np.random.default_rng(0).permutation(40_000)
+    vectors = pa.FixedSizeListArray.from_arrays(np.repeat(keys, 1024).astype(np.float32), 1024)
+    with start_cluster(tmp_path, "--memory-bytes", str(4 << 30)) as cluster:
+        database = pennon.connect(cluster.url, cluster.api_key)
+        table = database.create_table(
+            "t", pa.table({"id": range(39_000), "rank": range(39_000)}), "id"
+        )
+        table.add_columns(pa.field("vector", vectors.type))
+        rows = pa.table({"id": keys, "vector": vectors})
+        invalid_rows = rows.append_column("rank", pa.array([*[0.0] * 39_900, *[0.5] * 100]))
+        with pytest.raises(pennon.InvalidInputError, match=f"key {keys[39_900]}"):
+            table.update(pa.Table.from_batches(invalid_rows.to_batches(1000)))
+        result = table.update(pa.Table.from_batches(rows.to_batches(1000)))
+        assert (result.version, result.row_ids) == (3, list(keys[keys < 39_000]))
+        stored = table.snapshot().to_lance().to_table().sort_by("id")
+        assert stored["rank"].to_pylist() == list(range(39_000))
+        values = stored["vector"].combine_chunks().flatten().to_numpy()
+        assert np.array_equal(values, np.repeat(np.arange(39_000), 1024))

@@ -1,5 +1,6 @@
 """A transaction id belongs to one request, and a create or an overwrite is one step."""
 
+import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -230,3 +231,27 @@ def test_key_does_not_work_in_a_new_namespace_of_the_same_name(
         table.post("describe")
     with pytest.raises(ClientError, match=r"revoked|InvalidAccessKeyId"):
         gateway.list_objects_v2(Bucket=GATEWAY_BUCKET, Prefix=f"{prefix}/")
+
+
+def test_only_one_of_concurrent_lance_creates_lands(table: RemoteTable) -> None:
+    location, barrier = table.post("declare")["location"], threading.Barrier(8, timeout=60)
+
+    def create_table(key: int) -> None:
+        barrier.wait()
+        table.write_lance(make_rows([key]), "create")
+
+    with ThreadPoolExecutor(8) as executor:
+        creates = [executor.submit(create_table, key) for key in range(8)]
+    assert scan_keys(table) == [key for key, create in enumerate(creates) if not create.exception()]
+    assert (table.get_version(), table.post("describe")["location"]) == (1, location)
+    with pytest.raises(ApiError, match="AlreadyExists"):
+        table.post("declare")
+
+
+@pytest.mark.parametrize(
+    "bodies", [({"properties": {"a": "b"}}, {}), ({}, {"properties": {"a": "b"}})]
+)
+def test_declaration_with_properties_excludes_another(table: RemoteTable, bodies) -> None:
+    table.post("declare", bodies[0])
+    with pytest.raises(ApiError, match="AlreadyExists"):
+        table.post("declare", bodies[1])

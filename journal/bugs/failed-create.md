@@ -1,18 +1,17 @@
-# A failed pylance create keeps its name (open)
+# A failed pylance create keeps its name
 
 **Found by:** a model testing Lance clients.
 
 **Symptom:** A second create of the name fails, until the declared table is dropped.
 
-**Cause:** pylance declares the name, and sends nothing when its write fails.
+**Cause:** pylance declares the name, and sends nothing when its write fails. The server cannot tell a failed writer from a slow one.
 
-**Fix:** None was built. The server cannot tell a failed writer from a slow one, and accepting a second
-`declare` would end its meaning as a reservation. A timeout would not help the repeat of the case, which comes at
-once, and pylance's `declare` is the same request as that of a program that reserves a name.
+**Fix:** A second `declare` gets the table of the first while that has no version. Of two creates that run at once, only one
+can commit version 1, and the other's Overwrite is refused. LanceDB's client does the same by itself after a refused `declare`.
 
-Letting a second `declare` replace the first would let any repeated job abort a running create, which sends no
-request until its first file is full.
+A timeout would not help a repeat that comes at once. Letting the second `declare` replace the first would let any repeated job
+abort a running create.
 
-**Tests:** The case `failed_create`, an expected failure.
+**Tests:** The case `failed_create`, and `test_only_one_of_concurrent_lance_creates_lands`.
 
-**Cost:** None.
+**Cost:** A plain `declare` no longer excludes another. One with properties does. The name is still listed as declared after a failure.

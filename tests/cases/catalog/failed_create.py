@@ -1,4 +1,3 @@
-# expected-failure: strict
 # needs: cluster
 """After a failed pylance create, the name must be usable again. Lance's own catalog fails too."""
 

@@ -1,9 +1,12 @@
 //! Routes on a table as a whole.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use axum::{Json, http::HeaderMap};
-use pennon_core::{Permission, Result, TableInfo, TableName, TableState, error};
+use pennon_core::{ErrorKind, Permission, Result, TableInfo, TableName, TableState, error};
 use pennon_lance::{arrow_schema_to_json, convert_to_lancedb_schema, namespace_models::*};
 use pennon_proto::{
     catalog::Command,
@@ -40,16 +43,26 @@ pub(super) async fn declare_table(
     if let Some(location) = request.location {
         return Err(error!(Unsupported, "Pennon chooses the location of a new table; write to {location:?} directly and register it").into());
     }
-    let command = Command::DeclareTable {
-        name: call.get_table_name(),
-        retention_s: call.get_parameter("retention_s")?,
-        properties: request.properties.into_iter().flatten().collect(),
-    };
+    let retention_s = call.get_parameter("retention_s")?;
+    let properties = BTreeMap::from_iter(request.properties.into_iter().flatten());
+    let is_plain = retention_s.is_none()
+        && properties.is_empty()
+        && call.expected_table_id.is_none()
+        && call.parse_transaction_id()?.is_none();
+    let command = Command::DeclareTable { name: call.get_table_name(), retention_s, properties };
     let result = match call.expected_table_id {
         Some(_) => call.execute_table_command(Permission::Write, |_| command.clone()).await,
         None => call.execute_command(command).await,
     };
-    let info = result?.into_table()?;
+    let info = match result {
+        // A Lance client sends nothing when its create fails, so the next one must get the same table.
+        // Of two that run at once, only one can commit version 1.
+        Err(error) if error.kind == ErrorKind::AlreadyExists && is_plain => {
+            let info = call.resolve_table(Permission::Write).await.ok();
+            info.filter(|info| !info.is_created && info.properties.is_empty()).ok_or(error)?
+        }
+        result => result?.into_table()?,
+    };
     export::fence_declared_table(call.services.registrar.exporter.clone(), info.clone()).await;
     Ok(build_table_reply(
         &info,
