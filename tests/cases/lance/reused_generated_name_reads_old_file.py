@@ -169,7 +169,9 @@ with (
         cluster.start(node, wait=False, prefix=build_clock_prefix(directory, OFFSET_S))
     assert wait_until(has_time_advanced, 60), "the catalog's time has not advanced"
 
-    [new_fragment] = lance.write_dataset(pa.table({"id": [2]}), f"{directory}/t").get_fragments()
+    [new_fragment] = lance.write_dataset(
+        keep_row_addresses(pa.table({"id": [2]})), f"{directory}/t"
+    ).get_fragments()
     new_path = f"{directory}/t/data/{new_fragment.data_files()[0].path}"
     session = LanceFileSession(bucket.format_uri(prefix), storage_options=bucket.options)
     orphan_names = [f"{index:024b}{secrets.token_hex(13)}.lance" for index in range(ORPHAN_COUNT)]
