@@ -58,3 +58,11 @@ Four more checks read the node's history: of row ids that are no longer live, of
 append and in a Lance transaction, and of staged copies. They now send one query to the catalog when the
 node lacks a version. Copies were read at one pinned version, which a short retention could expire.
 They are now read at the head: the commit's older base version already proves that the rows are the same.
+
+## A backfill
+
+An update rewrites whole rows under a lock on its keys, so the size of a batch decides both figures in
+[docs/performance.md](../docs/performance.md#edits): concurrent batches of 1,000 rows are fast and delay few edits, and one of 10,000 at a time is neither.
+
+Staging without the lock, and replacing the rows that changed meanwhile by a second fragment, was rejected on paper. Native commits would need
+deleted rows in new fragments, and the last step of a million rows would still hold all keys for over a second.

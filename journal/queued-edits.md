@@ -48,3 +48,18 @@ deleted hot key would reject each other.
   one of its keys is there, and otherwise takes the old path, which reads nothing.
 - A node that stands in for the primary would lose to the primary's queue for ever, so it forwards the write again.
 - An overflow may be caused by a staged value that never lands. The edit then takes the exclusive lock, and decides on committed rows.
+
+## Results
+
+[docs/performance.md](../docs/performance.md#edits) has the runs. With the same program, `1e19ebe2` landed 199 commits a second with one key in each
+and 25 with ten, both at a p99 over 10 s, in one run each on a busy machine. The store's latency bounds those, not the CPU.
+
+| Mean time of a commit (ms) | Before its upload | Upload | Catalog, and the wait for predecessors |
+|---|---|---|---|
+| One key | 3 | 67 | 12 |
+| One counter | 4 | 68 | 15 |
+| Ten keys, 30 KB | 9 | 92 | 27 |
+
+With ten keys, 200 writers **miss** 2,000 commits a second. No edit was staged again, and the commit threads took about 250 µs a commit. The upload
+is what grows. A shared object of 512 KiB or more gets no second copy, which is the likely cause; that was not tested.
+Whole-row upserts of hot keys, with no update among them, still take one commit for each catalog request.
