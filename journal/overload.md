@@ -58,9 +58,18 @@ Counters by second traced the slow commits. The runs have that case's settings, 
 | The same | 32 idle | 5,263 | 280, and fewer of other kinds | 124 | 270 to 330 |
 | Also a bound on wide probes | 3.2 of a saturated machine | 2,001 | 3,997 | 557 | On tmpfs |
 | The same | 1.9 of it | 716 | 5,788 | 1,106 | |
+| The same, at half the rates | 1.3 of it | 313 | 4,375 | 1,540 | |
+| The same, at the full rates | 8 idle | 5,745 | 102 | 165 | |
 
 - Each missing row of a file under 120 s old asked the peers for all rows of its extent, and held the memory that key runs use. The commits slowed in the second in which the disk began to evict key runs.
 - In the second row, one node made 50,000 to 140,000 waits for key runs a second, for 35 builds. Presumably a table had no directory, so that each lookup read and loaded all its runs.
   Four such fetches of a table now run at a time, and the others plan again after their wait. No later run had that state for certain, so the bound's gain is not measured.
+
+**A bound on the running misses failed.** Once the misses of a full cache took 400 ms on average, a node ran only as many as it had completed in 300 ms, which should hold
+their duration whatever the bottleneck. On 8 idle cores, just before the table's last row, it answered 5,145 fetches a second with 238 timeouts. The misses' p99 fell from 786 to 623 ms, and their median
+rose from 190 to 291. It was removed. Most timeouts that remain follow a refusal: presumably the retry reaches a second copy, whose admission does not see the primary's queue.
+
+The variant of `narrow-rows.toml` with half its rows ran once at about `3469607f`, with that bound, beside 23 busy cores. It had no miss, no refusal and a commit p99 of 126 ms, and **failed** with a fetch p99 of 17.9 ms.
+Its median was 7.9 ms on 1.6 cores. In one simultaneous pair of smaller runs, the median was 8.7 ms, and 5.3 with `rpc_poll_interval_us=0`. So each hop of a `get` may wait for a poll.
 
 Not built: refusing any fetch that has waited for 700 ms. The node does not know the client's timeout, so with a slow store it would answer no miss.
