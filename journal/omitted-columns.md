@@ -64,5 +64,9 @@ They are now read at the head: the commit's older base version already proves th
 An update rewrites whole rows under a lock on its keys, so the size of a batch decides both figures in
 [docs/performance.md](../docs/performance.md#edits): concurrent batches of 1,000 rows are fast and delay few edits, and one of 10,000 at a time is neither.
 
+A large update stages several segments at once. In batches of 75,000 rows, one at a time, that raised a backfill from 7,100-8,000 to
+15,000-17,000 rows/s, and the p99 of concurrent edits fell from 8.0-8.8 s to 2.5-3.6 s (three alternating runs of each, on a loaded machine:
+`tests/measure_edits.py backfill --row-count 150000 --batch-size 75000 --thread-count 1 --memory-bytes 8000000000`).
+
 Staging without the lock, and replacing the rows that changed meanwhile by a second fragment, was rejected on paper. Native commits would need
 deleted rows in new fragments, and the last step of a million rows would still hold all keys for over a second.
