@@ -152,14 +152,14 @@ def send_searches(
 
 
 def saturate_searches(connection: tuple[str, str], queries: np.ndarray, stop_file: Path) -> int:
-    """Returns the number of answers. Each search scans much, so few processes saturate nodes."""
+    """Returns the number of answers. Each search scans all rows, so few processes saturate nodes."""
 
     async def repeat_searches(table: pennon.AsyncTable) -> int:
         answer_count = 0
         while not stop_file.exists():
             with suppress(pennon.UnavailableError):
                 await table.search(
-                    queries[answer_count % len(queries)], columns=COLUMNS, nprobes=100
+                    queries[answer_count % len(queries)], columns=COLUMNS, nprobes=sys.maxsize
                 )
                 answer_count += 1
         return answer_count
