@@ -152,7 +152,7 @@ def send_searches(
 
 
 def saturate_searches(connection: tuple[str, str], queries: np.ndarray, stop_file: Path) -> int:
-    """Returns the number of answers. Each search scans all rows, so few processes saturate nodes."""
+    """Returns the number of answers. Each scans all rows, so few processes saturate nodes."""
 
     async def repeat_searches(table: pennon.AsyncTable) -> int:
         answer_count = 0

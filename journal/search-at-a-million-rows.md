@@ -63,12 +63,14 @@ Sign codes changed no recall in its four digits, and left 2 to 9% of the vectors
 
 ## Results
 
-2,000 searches a second for 20 s beside 200 commits a second, on one unsharded table. Recall@10 was 1.0.
+2,000 searches a second for 20 s beside 200 commits a second, on one unsharded table. The runs alternated, and there was no time for a third pair. Recall@10 was 1.0.
 
 | Run | p50, p99 in ms | CPU ms of the cache nodes | Of the search threads |
 |---|---|---|---|
 | `1e19ebe2` | 2.1, 14.9 | 1.09 | 0.83 |
 | Now | 1.3, 8.3 | 0.75 | 0.55 |
+| `1e19ebe2` | 2.8, 46.8 | 0.94 | 0.75 |
+| Now | 1.7, 5.7 | 0.84 | 0.65 |
 
 On the sharded table, `1e19ebe2` had a p99 of 58 ms and 1.80 ms of CPU time. The present design had 11 to 21 ms and 1.25 to 1.39 ms, in three periods of 5 s, which **misses** the limit.
 [search.md](../docs/search.md#benchmark) has the comparison with pylance and Faiss.
