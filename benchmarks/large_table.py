@@ -175,7 +175,6 @@ class Benchmark:
         started_cpu_s = [read_cpu_s(nodes) for nodes in (self.caches, self.voters)]
         results = run_steps("loading", append_block, block_count, self.options.loaders)
         duration_s = time.monotonic() - started_at
-        wait_until(lambda: max(self.get_placement())[0], "the table has several shards")
         self.block_indexes = sorted(range(block_count), key=results.__getitem__)
         first_ms, *_, last_ms = [it[:, 1].mean() for it in np.array_split(np.array(results), 10)]
         report(
@@ -429,7 +428,16 @@ def run_benchmarks(options: argparse.Namespace, directory: Path) -> bool:
     """Returns whether every check passed."""
     checks = []
     if options.reference_rows and not options.load_only:
-        with start_benchmark(options, directory / "small", options.reference_rows) as benchmark:
+        sizes = {
+            "memory_bytes_per_row": NODE_MEMORY_BYTES_PER_ROW,
+            "disk_bytes_per_row": NODE_DISK_BYTES_PER_ROW,
+        }
+        small_options = argparse.Namespace(**vars(options) | sizes)
+        with start_benchmark(
+            small_options, directory / "small", options.reference_rows
+        ) as benchmark:
+            wait_until(lambda: max(benchmark.get_placement())[0], "the small table is split")
+            benchmark.wait_until_placed()
             reference_costs = benchmark.measure_costs()
             checks.append(Check("wrong_reference", benchmark.wrong_count, 0))
     with start_benchmark(options, directory / "large", options.rows) as benchmark:

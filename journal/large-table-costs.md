@@ -21,6 +21,15 @@ Six cache nodes, 1,000 fetches and about 180 upserts a second, one run each. **N
 A second run of the second column had 13.6 ms in its refill, and the 219 ms were not traced. The node at 33% is the writer, *below* the mean:
 the load's buffers and staged rows evicted its pages, and uniform reads refill RAM slowly.
 
+Two later runs with sequences shared 24 cores with other work, and had 7 B of `memory_bytes` for each row:
+
+| Rows, fetches a second | Load, rows a second | Fetch p99 in the four phases | Request and commit against 5 million rows | Farthest node: disk, memory |
+|---|---|---|---|---|
+| 60 million, 1,000 | 2.6 million | 2.9, 2.3, 2.9, 3.2 ms | 1.04, 1.02 | 10%, 25% |
+| 180 million, 2,000 | 6.0 million | 10.7, 9.6, 7.7, 14.3 ms | 1.03, 1.08 | 5%, **32%** |
+
+Their large tables had 0.43 and 0.50 of their bytes in RAM, and the small ones 0.85. At 180 million rows the nodes' caches had filled unevenly, from 556 to 1,014 MiB.
+
 The small table is on all six nodes too. In one run it kept one shard on two nodes, and an upsert took 1.7 ms against 3.3 ms:
 **a commit's cost follows the number of the table's nodes.**
 

@@ -98,3 +98,4 @@ A model checked each suspicion against the journal, the code or real processes.
 
 - `large-table.toml` had a p99 of 6.8 ms in 50 s at 146fe1b3, and 48 ms in 80 s at 553c9389, with 14 degraded seconds from 11 s after the node's return. One run each, and not traced.
   It did not recur in three later runs: see [refills.md](refills.md#the-large-table-from-disk).
+- After `benchmarks/large_table.py --edit-share 1`, the refill of the writing node has a fetch p99 of 469 ms: see [range-merges.md](range-merges.md#results). Its upserted keys may lack their runs.

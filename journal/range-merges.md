@@ -47,3 +47,7 @@ In the model of 2 million rows, row ids, deletions and the locator peak at 4.3 B
 
 In the last run a restarted node spent 24 s in its warming, which yields to a saturated CPU and was not repeated on an idle one.
 The peak resident size, with 56 MB of mapped files, was up to 19% over `memory_bytes`. The memory of the lineage reads has been counted since.
+
+A later run on a less busy machine had 1.2 B a row in its fragments, and no wrong answer. **It missed the limits** in the minute after its edits: the fetch p99 was 22 ms beside upserts,
+16 ms after the node's loss and 469 ms during its refill, which took 17 s. A commit cost 1.7 times the small table's. None of that was traced, and no earlier build was timed in this state.
+The voters took 816 MiB, probably for the two minutes of deltas that they keep.
