@@ -51,7 +51,8 @@ impl Fetcher {
         } else if let Err(error) = self.check_disk_load(origin) {
             return Some(Err(error));
         }
-        let _expected_result = rpc_threads::start_disk_hit();
+        rpc_threads::count_disk_hit();
+        let _expected_result = rpc_threads::expect_disk_reads();
         let size_bytes = hit.disk_read.get_size_bytes();
         let mut reservation =
             self.runtime.memory.try_reserve(MemoryClass::Reply, size_bytes).ok()?;

@@ -62,7 +62,7 @@ impl Fetcher {
         let size_bytes = Some(disk_read.get_size_bytes()).filter(|it| *it <= MAX_DISK_HIT_BYTES)?;
         let _reservation = self.runtime.memory.try_reserve(MemoryClass::Reply, size_bytes).ok()?;
         let mut early_read = Box::new(EarlyRead { disk_read, _reservation });
-        let _expected_result = pennon_transport::expect_result();
+        let _expected_result = rpc_threads::expect_disk_reads();
         cache.read_ahead(&mut early_read.disk_read).await;
         Some(early_read)
     }

@@ -201,6 +201,9 @@ impl Fetcher {
         {
             return Box::pin(waiting::answer_large_fetch(self, request, origin)).await;
         }
+        if origin == FetchOrigin::KeyLookup {
+            rpc_threads::count_key_lookup();
+        }
         let mut early_read = None;
         loop {
             match self.try_fetch(request, origin, has_passed_barrier) {

@@ -30,12 +30,17 @@ use super::{
 const MIN_POLLED_CONNECTION_COUNT: u64 = 256;
 const MIN_POLLED_FETCHES_PER_S: f64 = 3000.0;
 
-/// A thread is *disk-bound* if at least this share of its fetches read the disk. Its interval is then
-/// the time in which `DISK_BATCH_FETCH_COUNT` fetches arrive, from 1 to `MAX_DISK_INTERVAL_FACTOR`
-/// times the configured one. See journal/disk-reads.md.
+/// A thread is *disk-bound* if at least this share of its fetches read the disk.
 const MIN_DISK_HIT_SHARE: f64 = 0.25;
-const DISK_BATCH_FETCH_COUNT: f64 = 16.0;
-const MAX_DISK_INTERVAL_FACTOR: u32 = 3;
+/// A disk-bound thread that polls *batches* its reads: its interval is the time in which the node
+/// receives this many fetches, up to `MAX_BATCH_INTERVAL_FACTOR` times the configured one. Larger
+/// batches overflow the device's queue. See journal/disk-reads.md.
+const DISK_BATCH_FETCH_COUNT: f64 = 6.0;
+/// A shorter interval saves less than the follow-up polls cost.
+const MIN_BATCH_INTERVAL_FACTOR: f64 = 1.5;
+const MAX_BATCH_INTERVAL_FACTOR: u32 = 3;
+/// A fetch that starts with a key lookup waits for two polls, so a thread with more does not batch.
+const MAX_KEY_LOOKUP_SHARE: f64 = 0.01;
 
 /// An RPC thread starts a round itself if the catalog client's thread is this late with it.
 const MAX_ROUND_DELAY: Duration = Duration::from_millis(1);
@@ -59,7 +64,8 @@ thread_local! {
     static FETCHES_COUNTED_SINCE: Cell<Instant> = Cell::new(Instant::now());
     static FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
     static DISK_HIT_COUNT: Cell<u32> = const { Cell::new(0) };
-    static IS_DISK_BOUND: Cell<bool> = const { Cell::new(false) };
+    static KEY_LOOKUP_COUNT: Cell<u32> = const { Cell::new(0) };
+    static IS_BATCHING: Cell<bool> = const { Cell::new(false) };
     static READS_EARLY: Cell<bool> = const { Cell::new(false) };
     /// The requests that have shared `NEXT_BARRIER` since this thread last joined a round.
     static SHARING_REQUEST_COUNT: Cell<u32> = const { Cell::new(0) };
@@ -105,7 +111,7 @@ impl RpcThreads {
             for thread in threads {
                 thread.handle.spawn(async move {
                     let elapsed = FETCHES_COUNTED_SINCE.replace(Instant::now()).elapsed();
-                    adapt_polling(poll_interval, connection_count, elapsed);
+                    adapt_polling(poll_interval, thread_count, connection_count, elapsed);
                     IS_ONLY_THREAD.set(thread_count == 1);
                     super::shedding::set_thread_count(thread_count);
                 });
@@ -120,28 +126,46 @@ impl RpcThreads {
 }
 
 /// Turns polling on while the calling RPC thread is busy.
-fn adapt_polling(poll_interval: Duration, connection_count: u64, elapsed: Duration) {
-    let [fetches_per_s, disk_hits_per_s] = [&FETCH_COUNT, &DISK_HIT_COUNT]
-        .map(|count| f64::from(count.take()) / elapsed.as_secs_f64());
+fn adapt_polling(
+    poll_interval: Duration,
+    thread_count: usize,
+    connection_count: u64,
+    elapsed: Duration,
+) {
+    let [fetches_per_s, disk_hits_per_s, key_lookups_per_s] =
+        [&FETCH_COUNT, &DISK_HIT_COUNT, &KEY_LOOKUP_COUNT]
+            .map(|count| f64::from(count.take()) / elapsed.as_secs_f64());
     // A disk hit wakes the thread a second time.
     let is_busy = fetches_per_s + disk_hits_per_s >= MIN_POLLED_FETCHES_PER_S
         && connection_count >= MIN_POLLED_CONNECTION_COUNT;
     let is_disk_bound =
         fetches_per_s > 0.0 && disk_hits_per_s >= MIN_DISK_HIT_SHARE * fetches_per_s;
-    IS_DISK_BOUND.set(is_disk_bound);
     READS_EARLY.set(is_disk_bound);
-    set_poll_interval(match (is_busy, is_disk_bound) {
+    let batch_s = DISK_BATCH_FETCH_COUNT / (fetches_per_s * thread_count as f64);
+    let is_batching = is_disk_bound
+        && key_lookups_per_s <= MAX_KEY_LOOKUP_SHARE * fetches_per_s
+        && batch_s >= MIN_BATCH_INTERVAL_FACTOR * poll_interval.as_secs_f64();
+    IS_BATCHING.set(is_batching);
+    set_poll_interval(match (is_busy, is_batching) {
         (false, _) => Duration::ZERO,
         (true, false) => poll_interval,
-        (true, true) => Duration::from_secs_f64(DISK_BATCH_FETCH_COUNT / fetches_per_s)
-            .clamp(poll_interval, MAX_DISK_INTERVAL_FACTOR * poll_interval),
+        (true, true) => {
+            Duration::from_secs_f64(batch_s).min(MAX_BATCH_INTERVAL_FACTOR * poll_interval)
+        }
     });
 }
 
 /// Hold the result until the reads have completed.
-pub fn start_disk_hit() -> ExpectedResult {
+pub fn expect_disk_reads() -> Option<ExpectedResult> {
+    IS_BATCHING.get().then(expect_result)
+}
+
+pub fn count_disk_hit() {
     DISK_HIT_COUNT.set(DISK_HIT_COUNT.get().wrapping_add(1));
-    expect_result()
+}
+
+pub fn count_key_lookup() {
+    KEY_LOOKUP_COUNT.set(KEY_LOOKUP_COUNT.get().wrapping_add(1));
 }
 
 /// Whether a `latest` fetch on the calling thread should read its rows during its barrier.
@@ -167,8 +191,7 @@ pub async fn pass_table_barrier(catalog: &CatalogClient, table_id: TableId) -> R
         return Box::pin(catalog.pass_table_barrier(table_id)).await;
     }
     // Follow-up polls cost 3 to 4 µs a fetch, and save half a poll interval.
-    let _expected_result =
-        (IS_DISK_BOUND.get() || catalog.has_eager_barriers()).then(expect_result);
+    let _expected_result = (IS_BATCHING.get() || catalog.has_eager_barriers()).then(expect_result);
     let result = share_next_round(catalog);
     catalog.wait_for_table(result.wait().await.as_ref().map_err(Clone::clone)?, table_id).await
 }
