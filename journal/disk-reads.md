@@ -140,3 +140,87 @@ That needs 8,800 fetches a CPU-second, against 5,100. `perf` on `disk-tier.toml`
 So the disk's own part is under a fifth, and without all of it the figure would be about 6,200. The rest is what any light load costs: a wake-up for
 nearly each fetch, barrier and commit, with cold CPU caches. The RPC threads woke 0.7 times a fetch, since a fetch's reads complete together. Waiting in the
 ring for all of them would therefore save no wake-up, and was not built. The kernel's side of the completions is not in these samples if it ran on an idle core.
+
+## Where a fetch's time goes
+
+`disk-tier.toml` at 6,000 fetches/s on 8 cores of a Xeon VM whose other cores were busy. `perf` for 6 s, one run each, without link-time optimization,
+in µs for a fetch. A fetch made 3 to 3.6 reads of 8.4 KB. The first column has 800,000 rows and 120 commits/s, and the second 400,000 rows and no commits.
+
+| Stage | 1e19ebe2 | Polls 3 ms apart |
+|---|---|---|
+| Submitting reads: ext4 and the block layer | 15.9 | 12.6 |
+| Notifying the virtual device | 9.3 | 3.8 |
+| Completions, and interrupts that hit the thread | 3.4 | 1.6 |
+| Sleeping, `epoll_wait` and `recv` | 10.3 | 7.7 |
+| Sending replies and barriers | 28.6 | 20.3 |
+| Lookups in the row index and in both tiers | 11.0 | 8.4 |
+| Checksums | 2.9 | 3.0 |
+| Copies | 10.1 | 8.5 |
+| Admission to RAM | 1.8 | 2.1 |
+| The rest of the RPC threads: Tokio, the transport, the barrier and allocations, with no function over 1.2 | 54.4 | 35.3 |
+| Eviction from RAM | 4.6 | 4.3 |
+| The voters' barrier threads | 25.9 | 16.1 |
+| Raft, commits and other threads | 81.5 | 26.5, of which 14 are Raft's heartbeats |
+| Total | 260 | 150 |
+
+A C program made the same reads from one thread, alternating the variants every 30 ms:
+
+| Reads in a submission | 1 | 4 | 4, after a sleep of 1 ms | 16 | 64 | 128 |
+|---|---|---|---|---|---|---|
+| µs of CPU for a read | 21.5 | 7.0 | 14.6 | 3.4 | 2.1 | 1.8 |
+
+So a submission costs 13 µs, a further read 1.6 and a sleep 14, and the device completes 128,000 reads a second. With one copy, a lookup and a send, the limit is
+about 45 µs for a fetch in batches of six. A registered file saved 0.1 µs a read and registered buffers 0.3. Alignment to 512 bytes read 43% fewer bytes and was 15% slower.
+Following 1,000 pointers took 6 µs after sleeps of up to 500 µs, 10 after 1 ms and 32 after 3 ms: each poll of two fetches ran its code from a cold cache.
+
+## Longer polls, with follow-ups
+
+A thread that reads the disk takes requests every 3 ms, and polls only its own results every 300 µs while it expects some. A `latest` fetch reads during its barrier,
+so a batch takes one submission. The comparisons ran side by side on the same 8 cores, once each, at 6,000 fetches/s.
+
+| Change | Fetches a CPU-second | p99 (ms) |
+|---|---|---|
+| Both changes against 1e19ebe2, with commits | 3,256 to 4,246 | 5.9 to 6.7 |
+| Polls 3 ms apart against 1 ms, both with follow-ups and no commits | 3,888 to 4,879 | 5.5 to 7.4 |
+| 6 ms against 3 ms. Not the default | 5,161 to 6,513 | 7.9 to 11.7 |
+| Ten rows of 50 KB on the path of a disk hit and in the arena, at 600 fetches/s | 1,135 to 1,272 | 8.0 to 8.8 |
+
+Records with at most a page between them now share a read. For 4,000 tables of 620-byte rows that made 446,000 reads instead of 546,000. Both of those runs failed in the same disturbed seconds.
+
+The early read first encoded the whole reply, and sent it only if the head had not changed. A table that commits often would then be read twice. It now only predicts the reads, and
+needs no argument about versions. One table with 600 commits/s made 326,000 reads against 329,000, so the expected gain was not shown.
+
+On an idle 32-core EPYC VM, with 1,000,000 rows, `cache.ram_ratio=0.05` and 8 s, in three alternating runs. fio read 95,000 to 176,000 blocks a second there.
+
+| | 1e19ebe2 | Batches of 16 fetches for each thread | Kvrocks |
+|---|---|---|---|
+| 6,000/s, no commits: fetches a CPU-second | 3,633, 3,945, 2,749 | 4,476, 4,480, 4,398 | 1,494, 1,432, 1,755, over the RAM budget |
+| Its p99 (ms) | 4.0, 3.7, 22.0 | 5.1, 4.9, 7.0 | 9.3, 10.3, 7.0 |
+| 18,000/s and 360 commits/s: p99 (ms) | 6.2, 6.7, collapsed for 3 s | 12.2, **collapsed, collapsed** | |
+| Its fetches a CPU-second | 5,190, 5,205, 3,772 | 4,611, 3,059, 3,030 | |
+| 22,000/s rising to 35,000: fetches answered a second | 16,856, 15,242 | 15,285, 16,059 | |
+
+That is 3.0 times Kvrocks by the medians, so **the goal of 4 is missed**. memcached gave no result: its runs were cut off at 70 s or lost a worker.
+
+**The batches were worse at 18,000 fetches/s.** A sharded `get` also paid the interval twice: the median of `narrow-rows.toml` was 8.7 ms against 5.3 without polling. A thread therefore
+batches only while its node has under 4,000 fetches/s and it sees few key lookups, and otherwise polls as before. That last step was not timed.
+
+## Why the disk path collapses
+
+In every collapsed run, of both commits, the RPC threads woke 23 to 44 times a millisecond instead of 6, and answered fewer fetches than at the rate that passes. The device has 256 request
+tags, which the three nodes share. In an overloaded run on a busy machine, RPC threads were found asleep in `blk_mq_get_tag`: a submission blocks when no tag is free. The rest is inferred.
+The blocked thread reaps nothing and counts as busy, so the pool adds threads, each with a ring of 256 reads, and the device is notified for a few reads at a time.
+
+The next step is one limit for a node's reads in the device, below its `nr_requests`, with the others queued in the process. It was not built.
+
+## Fewer reads through admission
+
+A simulation of the workload's 60 s with 400,000 rows in RAM. Each cell has the reads and the inserts of a fetch:
+
+| Admitted on read | 6,000 fetches/s | 25,000 | 25,000 with no drift |
+|---|---|---|---|
+| 1 | 4.18, 4.18 | 3.53, 3.53 | 3.13, 3.13 |
+| 2 | 4.28, 1.10 | 3.51, 1.21 | 3.06, 0.99 |
+| 3, the default | 4.70, 0.51 | 3.62, 0.51 | 3.07, 0.37 |
+
+Knowing every row's probability would give 2.70. Where the device is the limit, an earlier admission saves 3%, and an insert with its eviction costs about three reads' CPU time. So the policy stays.

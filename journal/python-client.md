@@ -95,3 +95,20 @@ Generating the file from the other was not built: it needs a build step, and lea
 
 `pyarrow.array([9.5], pyarrow.int64())` returns 9. With the table's types applied to lists of dicts,
 `delete(keys=[1.5])` deleted key 1. Integer columns are now also checked with a safe cast.
+
+## Huge pages, and HTTP
+
+New blocks of 4 MiB or more ask for huge pages. For 1,000 rows of 50 KB, three alternating runs went from 34.8, 38.6 and 40.6 ms to 29.0, 26.7 and 25.7. Rows of 4 KB did not change.
+One run from one thread on 8 idle cores of a busy VM then gave these ratios to redis-py, for 1, 10 and 1,000 rows:
+
+| Rows of | `take` | With TLS | HTTP `take` | With TLS |
+|---|---|---|---|---|
+| 200 B | 1.22, 1.52, 4.33 | 1.47, 1.56, 4.09 | 0.36, 0.43, 2.16 | 0.41, 0.50, 2.15 |
+| 4 KB | 1.37, 1.35, 1.59 | 1.31, 1.61, 1.60 | 0.40, 0.42, 0.85 | 0.36, 0.55, 0.98 |
+| 50 KB | 1.33, 1.00, 1.60 | 1.54, 1.94, 0.63 | 0.37, 0.49, 0.60 | 0.53, 0.79, 0.86 |
+
+The goal of 2 is still missed. A small `take` is 36% kernel, 28% native module, 16% Python and 8% pyarrow, with no function of the module over 1%. A blocking socket
+outside Tokio might save a quarter, but would repeat the client's routing, hedging and health checks. It was not built.
+
+An HTTP `take` by name cost the service 564 µs against 55 on the binary transport, with a read barrier on two further threads. One of the latest version passed two barriers in sequence, and now passes one, which was not timed.
+The benchmark now sends `table_id`, so its pinned `take` passes none.
