@@ -35,6 +35,13 @@ One run of `many-tables-zone-loss.toml` at 033d1fd0, before the second change, *
 - **What stands in the way.** A fifth of that workload's fetches open a table, on background threads of low priority. In the log of slow requests of a run on 8 busy cores, that stage was usually
   the longest, at 13 to 25 ms. The return of the empty zone degraded one pinned second there. Building the index and the keys of the smallest tables on the fetch's thread is the next thing to try.
 
+## A zone that returns
+
+On 15 machines at 200,000 fetches/s, a zone that came back from a partition of 75 s cost 40 s and a million failed fetches. Its five nodes got the histories of all their open tables at once, in batches of 16 MiB,
+which saturated the leader's link until the healthy nodes lost their sessions. And they were listed as reachable from their first heartbeat, so clients sent them fetches that could only wait.
+What such nodes have missed is now paced, and they stay unreachable until they have applied it. Other sessions are not paced, since a failover during a bulk load also renews large deltas.
+**Neither change has run on separate machines.** The pages of the missed commits still arrive later, from peers.
+
 ## Restarts
 
 A starting node listened for about 300 ms before it had joined, which takes four store requests, and writes waited for that. It now refuses RPC handshakes until then.

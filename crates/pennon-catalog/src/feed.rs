@@ -19,7 +19,7 @@ use pennon_proto::catalog::{
 use smallvec::SmallVec;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 use crate::{event_tables::EventTables, state::CatalogState};
@@ -36,6 +36,12 @@ const MAX_SESSION_COUNT: usize = 10_000;
 const MAX_BATCH_EVENT_COUNT: usize = 4096;
 /// A batch takes no further event beyond this size.
 const TARGET_BATCH_BYTES: usize = 16 << 20;
+/// All nodes that return from an outage together get what they have missed at this rate, in batches
+/// of this size, so that it delays no other node's feed or barrier. Both count decoded bytes.
+const CATCH_UP_BYTES_PER_S: f64 = 64e6;
+const CATCH_UP_BATCH_BYTES: usize = 256 << 10;
+/// A node with fewer undelivered events is current.
+const MAX_CURRENT_EVENT_COUNT: usize = 256;
 /// A session that starts at most this many changes behind gets them, and not the whole metadata.
 const MAX_RECENT_CHANGE_COUNT: usize = 1 << 16;
 
@@ -46,6 +52,8 @@ struct Session {
     /// The events that the node has applied. `None` from a timeout of that wait until its next poll.
     applied_count: watch::Sender<Option<u64>>,
     change_count: u64,
+    /// The events up to this count are those that the node missed while it was unreachable.
+    catch_up_count: u64,
     polled_at: Instant,
     has_events: Arc<Notify>,
     event_tables: Arc<Mutex<EventTables>>,
@@ -75,6 +83,8 @@ struct Sessions {
     node_sessions: HashMap<NodeId, SmallVec<[SessionId; 1]>>,
     /// Followers keep them too, for when they lead.
     recent_changes: RecentChanges,
+    /// When the next batch of missed events may be sent.
+    next_catch_up_at: Option<Instant>,
 }
 
 /// The last metadata changes. Each advances the metadata version by one.
@@ -149,6 +159,7 @@ impl Feed {
             delivered_count: 0,
             applied_count: watch::Sender::new(None),
             change_count: 0,
+            catch_up_count: 0,
             polled_at: Instant::now(),
             has_events,
             event_tables: Arc::default(),
@@ -204,12 +215,18 @@ impl Feed {
                 }
             }
         }
+        let (session, unreachable_ids) = (feed.get_session(id)?, &state.metadata.unreachable_nodes);
+        if request.change_count == 0
+            && session.node_id.is_some_and(|it| unreachable_ids.contains(&it))
+        {
+            session.catch_up_count = session.delivered_count + session.events.len() as u64;
+        }
         Ok(())
     }
 
     /// The caller holds the lock of the state.
     pub fn publish_events(&self, events: Vec<FeedEvent>, metadata: &ClusterMetadata) {
-        let Sessions { sessions, subscribers, node_sessions, recent_changes } =
+        let Sessions { sessions, subscribers, node_sessions, recent_changes, .. } =
             &mut *self.sessions.lock();
         for event in events {
             if let FeedEvent::MetadataChanges { version, changes } = &event {
@@ -284,6 +301,9 @@ impl Feed {
         let has_events = self.sessions.lock().get_session(position.session_id)?.has_events.clone();
         loop {
             let batch = self.take_batch(position)?;
+            if let Some(send_at) = self.schedule_catch_up(position, &batch) {
+                sleep_until(send_at).await;
+            }
             let max_wait = Duration::from_millis(FeedBatch::MAX_WAIT_MS);
             if !batch.events.is_empty() || timeout(max_wait, has_events.notified()).await.is_err() {
                 return Ok(batch);
@@ -319,6 +339,30 @@ impl Feed {
         }
     }
 
+    /// Whether the node has renewed its subscriptions, and has been sent nearly all of its events.
+    pub fn is_node_current(&self, node_id: NodeId) -> bool {
+        let Sessions { sessions, node_sessions, .. } = &*self.sessions.lock();
+        let ids = node_sessions.get(&node_id).into_iter().flatten();
+        let session = ids.filter_map(|id| sessions.get(id)).max_by_key(|it| it.polled_at);
+        session.is_some_and(|it| {
+            it.change_count > 0
+                && it.applied_count.borrow().unwrap_or(it.delivered_count) >= it.catch_up_count
+                && it.events.len() < MAX_CURRENT_EVENT_COUNT
+        })
+    }
+
+    /// When to send `batch`, if it has events that the node missed.
+    fn schedule_catch_up(&self, position: SessionPosition, batch: &FeedBatch) -> Option<Instant> {
+        let Sessions { sessions, next_catch_up_at, .. } = &mut *self.sessions.lock();
+        (position.event_count < sessions.get(&position.session_id)?.catch_up_count).then(|| {
+            let send_at = next_catch_up_at.map_or(Instant::now(), |it| it.max(Instant::now()));
+            let size_bytes: usize = batch.events.iter().map(measure_event).sum();
+            let duration = Duration::from_secs_f64(size_bytes as f64 / CATCH_UP_BYTES_PER_S);
+            *next_catch_up_at = Some(send_at + duration);
+            send_at
+        })
+    }
+
     pub fn count_sessions(&self) -> usize {
         self.event_tables.read().values().filter(|tables| tables.strong_count() > 0).count()
     }
@@ -347,7 +391,9 @@ impl Feed {
             position.event_count,
             session.delivered_count
         );
-        let event_count = count_batch_events(&session.events);
+        let is_catching_up = session.delivered_count < session.catch_up_count;
+        let target_bytes = if is_catching_up { CATCH_UP_BATCH_BYTES } else { TARGET_BATCH_BYTES };
+        let event_count = count_batch_events(&session.events, target_bytes);
         session.polled_at = Instant::now();
         session.applied_count.send_replace(Some(position.event_count));
         session.delivered_count += event_count as u64;
@@ -359,15 +405,19 @@ fn build_ended_session_error() -> pennon_core::Error {
     error!(Unavailable, "the feed session has ended")
 }
 
-fn count_batch_events(events: &VecDeque<FeedEvent>) -> usize {
+fn measure_event(event: &FeedEvent) -> usize {
+    match event {
+        FeedEvent::Delta(delta) | FeedEvent::TableChanged(_, Some(delta)) => delta.get_size_bytes(),
+        FeedEvent::InstallTable(_, part) => part.get_size_bytes(),
+        _ => 0,
+    }
+}
+
+fn count_batch_events(events: &VecDeque<FeedEvent>, target_bytes: usize) -> usize {
     let mut size_bytes = 0;
     let add_event = |event: &&FeedEvent| {
-        let has_room = size_bytes < TARGET_BATCH_BYTES;
-        size_bytes += match event {
-            FeedEvent::Delta(delta) => delta.get_size_bytes(),
-            FeedEvent::InstallTable(_, part) => part.get_size_bytes(),
-            _ => 0,
-        };
+        let has_room = size_bytes < target_bytes;
+        size_bytes += measure_event(event);
         has_room
     };
     events.iter().take(MAX_BATCH_EVENT_COUNT).take_while(add_event).count()
@@ -485,12 +535,11 @@ mod tests {
         assert_eq!(changes.list_changes(19, 20), None);
     }
 
-    #[test]
-    fn batch_ends_after_its_target_size() {
+    fn build_delta_event(size_bytes: usize) -> FeedEvent {
         let row = DeletedRow { row_id: RowId(0), address: RowId(0).into() };
-        let deleted_rows = vec![row; TARGET_BATCH_BYTES / size_of::<DeletedRow>()];
+        let deleted_rows = vec![row; size_bytes / size_of::<DeletedRow>()];
         let (table_id, version, transaction_id, timestamp_ms) = Default::default();
-        let delta = Delta {
+        FeedEvent::Delta(Arc::new(Delta {
             table_id,
             version,
             transaction_id,
@@ -498,7 +547,39 @@ mod tests {
             timestamp_ms,
             operation: Operation::Delete,
             change: Change { deleted_rows, ..Change::default() },
-        };
-        assert_eq!(count_batch_events(&vec![FeedEvent::Delta(Arc::new(delta)); 3].into()), 1);
+        }))
+    }
+
+    #[test]
+    fn batch_ends_after_its_target_size() {
+        let events = vec![build_delta_event(TARGET_BATCH_BYTES); 3].into();
+        assert_eq!(count_batch_events(&events, TARGET_BATCH_BYTES), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_returning_node_is_paced_and_it_is_current_afterwards() {
+        let (feed, mut state) = (Feed::default(), CatalogState::default());
+        state.metadata.unreachable_nodes.insert(NodeId(4));
+        for (node_id, expected_ms) in [(NodeId(4), 400), (NodeId(5), 0)] {
+            let session_id = feed.open_session(&state, None, Some(node_id)).unwrap();
+            assert!(!feed.is_node_current(node_id), "it has not renewed its subscriptions");
+            for event in vec![build_delta_event(CATCH_UP_BATCH_BYTES); 100] {
+                feed.sessions.lock().get_session(session_id).unwrap().push_event(event);
+            }
+            let (change_count, added_tables, removed_tables) = Default::default();
+            let renewal =
+                ChangeSubscriptions { session_id, change_count, added_tables, removed_tables };
+            feed.change_subscriptions(&state, renewal).unwrap();
+            let (started_at, mut position) =
+                (Instant::now(), SessionPosition { session_id, event_count: 0 });
+            while position.event_count < 101 {
+                assert_eq!(feed.is_node_current(node_id), expected_ms == 0);
+                position.event_count +=
+                    feed.poll_events(position).await.unwrap().events.len() as u64;
+            }
+            assert_eq!(started_at.elapsed().as_millis() / 100 * 100, expected_ms);
+            feed.take_batch(position).unwrap();
+            assert!(feed.is_node_current(node_id));
+        }
     }
 }

@@ -272,7 +272,11 @@ impl Controller {
                 incarnations.push((info.id, *incarnation));
                 restarted_nodes.extend(known_incarnation.map(|_| info.id));
             }
-            if metadata.unreachable_nodes.contains(&info.id) {
+            // A returning process would make its fetches wait for the commits that it has missed.
+            if metadata.unreachable_nodes.contains(&info.id)
+                && (known_incarnation != Some(incarnation)
+                    || context.replica.feed.is_node_current(info.id))
+            {
                 changes.push(MetadataChange::Reachability { node_id: info.id, is_reachable: true });
             }
             if known_info != Some(&info) {
