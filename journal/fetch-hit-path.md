@@ -260,7 +260,7 @@ The limit is a C program that sends the same bytes on 2,000 connections, 16 repl
 The bare server shares its process name with the generator, so its kernel rows are the difference from the generator's samples in the `get` run, and its user time is the remainder.
 
 0.9 times the bare server allows 30.6 µs. Pennon's kernel time and copy are 26.7, and the lookup, the barrier and Raft need 10 more even with a free transport. **So that goal
-cannot be reached by trimming the hit path**, and neither can 1.4 times 37f4610: no stage that Pennon controls exceeds 5 µs, and no symbol in the rest exceeds 0.2.
+cannot be reached by trimming the hit path**, and neither can 1.4 times 37f4610: no stage that Pennon controls takes much over 5 µs, and no symbol in the rest exceeds 0.2.
 
 Two clusters that run side by side on the same cores agree within 2%, where consecutive runs differ by 10% or more. These ran that way, at 30,000 fetches/s each, one pair unless stated:
 
@@ -287,3 +287,6 @@ Other sizes, saturated on 8 cores with two servers, 2 s each. `perf` ran for hal
 | 200 B | 1,000 | 435 | 1,372 | 526 | |
 | 4 KB | 1,000 | 1,873 | 3,030 | 4,167 | A third is the copy into a buffer of 4 MB, which leaves L2 before it is sent |
 | 50 KB | 10 | 179 | 187 | 238 | |
+
+On a 32-core EPYC VM, 95a8b8b2 answered 11,342 and 11,074 fetches a CPU-second in `bench peers` at 150,000 fetches/s, one at a time, with 12 processes. The bare server answered 26,265 and 24,555, and
+Valkey 18,597 and 20,178. That is 0.44 times the bare server, below the earlier 0.59. The VM waited 105 and 21 s for its host's CPUs, the first `get` run had a p99 of 864 ms, and no older commit ran beside it. **The difference is not traced.**

@@ -231,8 +231,19 @@ Where a packet costs the leader 45 µs, as it did through tunnels, eager barrier
 
 ## The tail with many feeds
 
-Most of the 10 to 12 ms was the benchmark's: one shared runtime, Tokio's timer, and a wait for the whole feed where a fetch waits for one table. With an event loop for each group of nodes and a timerfd, the
+Much of the 10 to 12 ms was probably the benchmark's: one shared runtime, Tokio's timer, and a wait for the whole feed where a fetch waits for one table. With an event loop for each group of nodes and a timerfd, the
 unchanged voters gave a p99 of 3.4 ms for 100 feeds, and 3 and 15 ms in two windows for 300 (30,000 barriers/s on 8 shared cores).
 
 The profile also showed a scan of all sessions for each commit whose holder has no subscription: about 6 µs of the applier for each commit with 100 feeds, under the lock that barriers took. Sessions are now
 indexed by node, and a barrier takes only its own session's lock. The scan is gone from the profile. Its gain in latency was not measured by itself.
+
+Two runs of 95a8b8b2 on a 32-core EPYC VM, without link-time optimization, each for 4 s unless stated. The VM waited 1 s for its host's CPUs in the first and 41 s in the second.
+
+| Test | p99 (ms), first run | Second run |
+|---|---|---|
+| `catalog_benchmark commits`, 300 feeds, 50,000 barriers/s, 1,000 commits/s: barriers | 1.8 | 2.5 |
+| 100 cache nodes as processes, 20,000 fetches/s: whole `latest` fetches, and pinned ones | 2.17, 1.09 | 4.58, 2.43 |
+| 4 cache nodes, 5,000 fetches/s from two workers: the same | 1.52, 0.90 | 2.77, 1.60 |
+| Three voters, 20 feeds, 40,000 commits/s for 20 s with the archive: commits | 106 | 647 |
+
+The last misses its goal of 50 ms. The leader took 110 µs a commit. In a profile with 100 feeds, the applier took 17 µs of it and the sequencer 12, each on one thread, so a slower host saturates the applier.
