@@ -13,6 +13,7 @@ So the cause was something that only a death does. `PENNON_BENCH_LOG` gives each
 | Run | Before | After |
 |---|---|---|
 | 200,000 rows, four kills: late fetches of any kind in each kill's first 300 ms | 58, 80, 67, 66 | 30, 19, 35, 83 |
+| The same with twice the connections: late pinned fetches in each kill's second | 0, 28, 45, 0, with the same stall | 2, 0, 0, 2 |
 | 20,000 tables before and 40,000 after, 2,000 connections: late pinned fetches in the kill's second | 13 and 22 | 0 |
 
 The first is a change of the load generator: a real zone's disks are not the survivors'. A generator that deletes gigabytes at once on a shared disk will still degrade that second.
