@@ -8,10 +8,11 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use pennon_core::{ClusterMetadata, NodeId, Result, ensure, error};
 use pennon_proto::service::method::{CANCEL_WRITE, PING};
 use pennon_transport::{Body, Channel, Health, HealthMonitor};
@@ -31,6 +32,9 @@ const PING_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_WRITE_SILENCE: Duration = Duration::from_millis(1500);
 const CONNECTION_PING_INTERVAL: Duration = Duration::from_secs(2);
 const CONNECTION_PING_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_MEASURED_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// The shortest round trip is measured again after this long, since the route may have changed.
+const MIN_ROUND_TRIP_LIFETIME: Duration = Duration::from_secs(600);
 
 pub(super) struct PeerLink {
     node_id: NodeId,
@@ -39,6 +43,9 @@ pub(super) struct PeerLink {
     fetch_channels: [Channel; CONNECTION_COUNT],
     /// It has its own connection, so that a ping does not queue behind large requests.
     pub monitor: Arc<HealthMonitor>,
+    /// The connection of `monitor`.
+    ping_channel: Channel,
+    min_round_trip: Mutex<Option<(Duration, Instant)>>,
     call_count: AtomicUsize,
     metadata: watch::Receiver<Arc<ClusterMetadata>>,
     /// Drives the connections, whichever thread opens them.
@@ -52,11 +59,14 @@ impl PeerLink {
         metadata: watch::Receiver<Arc<ClusterMetadata>>,
         runtime: Handle,
     ) -> Arc<Self> {
+        let ping_channel = create_channel();
         Arc::new(Self {
             node_id,
             channels: std::array::from_fn(|_| create_channel()),
             fetch_channels: std::array::from_fn(|_| create_channel()),
-            monitor: HealthMonitor::new(create_channel(), PING, PING_RETRY_DELAY),
+            monitor: HealthMonitor::new(ping_channel.clone(), PING, PING_RETRY_DELAY),
+            ping_channel,
+            min_round_trip: Mutex::default(),
             call_count: AtomicUsize::new(0),
             metadata,
             runtime,
@@ -81,6 +91,23 @@ impl PeerLink {
             self.monitor.record_answer();
         }
         result
+    }
+
+    /// By how much one ping exceeds the shortest. `None` if the peer is down.
+    pub async fn measure_queueing_delay(&self) -> Option<Duration> {
+        if self.monitor.get_health() == Health::Down {
+            return None;
+        }
+        if self.ping_channel.get_open_connection().is_none() {
+            let connection = self.ping_channel.get_connection();
+            tokio::time::timeout(MAX_MEASURED_ROUND_TRIP, connection).await.ok()?.ok()?;
+        }
+        let started_at = Instant::now();
+        let ping = self.ping_channel.call(PING, Body::default(), CONNECTION_PING_TIMEOUT);
+        tokio::time::timeout(MAX_MEASURED_ROUND_TRIP, ping).await.ok().transpose().ok()?;
+        let (round_trip, mut minimum) = (started_at.elapsed(), self.min_round_trip.lock());
+        minimum.take_if(|it| round_trip < it.0 || it.1.elapsed() > MIN_ROUND_TRIP_LIFETIME);
+        Some(round_trip - minimum.get_or_insert((round_trip, started_at)).0)
     }
 
     fn is_silent(&self, method: u8) -> bool {

@@ -76,6 +76,8 @@ pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A load may queue behind many others. The wait ends sooner if the peer becomes unreachable.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
+const LINK_SAMPLE_COUNT: usize = 3;
+
 pub struct Peers {
     node_id: NodeId,
     catalog: CatalogClient,
@@ -217,6 +219,23 @@ impl Peers {
             Err(error) if error.kind.is_transient() => None,
             Err(error) => Some(Err(error)),
         }
+    }
+
+    /// The queueing delay of this node's own link, in both directions. It is the least of several
+    /// random peers', so that one slow peer does not count. Call it on the worker threads.
+    pub async fn measure_link_delay(&self) -> Option<Duration> {
+        let node_ids = self.catalog.read_metadata(|metadata| {
+            let is_peer =
+                |id: &NodeId| *id != self.node_id && !metadata.unreachable_nodes.contains(id);
+            let node_ids = metadata.cache_nodes.keys().copied().filter(is_peer);
+            rand::seq::IteratorRandom::sample(node_ids, &mut rand::rng(), LINK_SAMPLE_COUNT)
+        });
+        let measure = async |node_id| self.get_link(node_id).ok()?.measure_queueing_delay().await;
+        futures::future::join_all(node_ids.into_iter().map(measure))
+            .await
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn get_link(&self, node_id: NodeId) -> Result<Arc<PeerLink>> {

@@ -1,17 +1,24 @@
 //! Limits the rate at which a node sends and receives copies, by the queueing delay of its fetches.
 //!
 //! The rate falls after each interval in which over 1% of the waits for the disk, or of the passes of
-//! the RPC threads, were slow, and grows otherwise. See journal/refills.md.
+//! the RPC threads, were slow, or in which the node's link had a queue. It grows otherwise. See journal/refills.md.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use pennon_cache::{DelayCounts, PageCache};
+use pennon_cache::{DelayCounter, DelayCounts, PageCache};
 use tokio::{
+    runtime::Handle,
     sync::Mutex,
     time::{Instant, sleep},
 };
 
-use crate::runtime::get_pass_delays;
+use crate::{cluster::ClusterView, runtime::get_pass_delays};
 
 const INTERVAL: Duration = Duration::from_millis(25);
 /// Copies continue under any load, since they may be its remedy.
@@ -33,29 +40,55 @@ const SAMPLE_WEIGHT: f64 = 0.3;
 
 pub struct CopyPacer {
     cache: Arc<PageCache>,
+    link: Arc<LinkProbe>,
+    workers: Handle,
     /// Its queue orders the callers.
     control: Mutex<RateControl>,
 }
 
+/// The waits of fetches for the disk and for an RPC thread, and the samples of the link.
+#[derive(Clone, Copy, Default)]
+struct Delays {
+    fetches: [DelayCounts; 2],
+    link: DelayCounts,
+}
+
 impl CopyPacer {
-    pub fn new(cache: Arc<PageCache>) -> Self {
-        let control = RateControl::new(Instant::now(), read_delays(&cache), INITIAL_BYTES_PER_S);
-        Self { cache, control: Mutex::new(control) }
+    pub fn new(cache: Arc<PageCache>, cluster: Arc<ClusterView>, workers: Handle) -> Self {
+        let control = RateControl::new(Instant::now(), Delays::default(), INITIAL_BYTES_PER_S);
+        let link = LinkProbe { cluster, delays: DelayCounter::new(), is_running: false.into() };
+        Self { cache, link: Arc::new(link), workers, control: Mutex::new(control) }
     }
 
     /// Waits until the earlier callers' bytes are within the rate, and counts `size_bytes`.
     pub async fn pace_bytes(&self, size_bytes: u64) {
         let mut control = self.control.lock().await;
-        while let Some(wait) = control.admit(Instant::now(), read_delays(&self.cache), size_bytes) {
+        loop {
+            if !self.link.is_running.swap(true, Relaxed) {
+                self.workers.spawn(self.link.clone().take_sample());
+            }
+            let fetches = [self.cache.get_read_delays(), get_pass_delays()];
+            let delays = Delays { fetches, link: self.link.delays.get_counts() };
+            let Some(wait) = control.admit(Instant::now(), delays, size_bytes) else { return };
             sleep(wait).await;
         }
     }
 }
 
-type Delays = [DelayCounts; 2];
+/// A fetch's wait in the link is outside the node, so pings stand for it.
+struct LinkProbe {
+    cluster: Arc<ClusterView>,
+    delays: DelayCounter,
+    is_running: AtomicBool,
+}
 
-fn read_delays(cache: &PageCache) -> Delays {
-    [cache.get_read_delays(), get_pass_delays()]
+impl LinkProbe {
+    async fn take_sample(self: Arc<Self>) {
+        let (delay, ()) =
+            tokio::join!(self.cluster.peers.measure_link_delay(), sleep(INTERVAL / 2));
+        delay.into_iter().for_each(|delay| self.delays.record_delay(delay));
+        self.is_running.store(false, Relaxed);
+    }
 }
 
 struct RateControl {
@@ -88,7 +121,7 @@ impl RateControl {
 
     /// Counts `size_bytes`, or returns how long to wait before the next attempt.
     fn admit(&mut self, now: Instant, delays: Delays, size_bytes: u64) -> Option<Duration> {
-        let has_fetches = delays != self.delays;
+        let has_fetches = delays.fetches != self.delays.fetches;
         match now - self.interval_started_at {
             elapsed if elapsed >= IDLE_TIMEOUT => {
                 let bytes_per_s = if has_fetches { INITIAL_BYTES_PER_S } else { MAX_BYTES_PER_S };
@@ -97,7 +130,7 @@ impl RateControl {
             elapsed if elapsed >= INTERVAL => self.finish_interval(now, delays),
             _ => {}
         }
-        if delays.iter().all(|counts| counts.total_count == 0) {
+        if delays.fetches.iter().all(|counts| counts.total_count == 0) {
             self.bytes_per_s = MAX_BYTES_PER_S;
         }
         if self.ready_at > now + BURST_DURATION {
@@ -114,13 +147,13 @@ impl RateControl {
         let elapsed = now - std::mem::replace(&mut self.interval_started_at, now);
         let bytes_per_s = std::mem::take(&mut self.interval_bytes) as f64 / elapsed.as_secs_f64();
         self.achieved_bytes_per_s += SAMPLE_WEIGHT * (bytes_per_s - self.achieved_bytes_per_s);
-        let is_slow = delays.iter().zip(std::mem::replace(&mut self.delays, delays)).any(
-            |(counts, earlier)| {
-                let total_count = counts.total_count - earlier.total_count;
-                (counts.slow_count - earlier.slow_count) as f64
-                    > MAX_SLOW_SHARE * total_count as f64
-            },
-        );
+        let earlier = std::mem::replace(&mut self.delays, delays);
+        let has_slow_share = |(counts, earlier): (DelayCounts, DelayCounts)| {
+            let total_count = counts.total_count - earlier.total_count;
+            (counts.slow_count - earlier.slow_count) as f64 > MAX_SLOW_SHARE * total_count as f64
+        };
+        let is_slow = delays.fetches.into_iter().zip(earlier.fetches).any(has_slow_share)
+            || delays.fetches != earlier.fetches && has_slow_share((delays.link, earlier.link));
         let has_waited = std::mem::take(&mut self.has_waited);
         if is_slow {
             self.slow_at = Some(now);
@@ -142,15 +175,25 @@ mod tests {
     /// Copies up to 2 GB/s for 10 s beside one fetch a millisecond, which is slow if the last 50 ms
     /// copied faster than `max_bytes_per_s`. Returns the mean rate, and the share of slow fetches.
     fn simulate_copies(max_bytes_per_s: f64) -> (f64, f64) {
+        simulate_signal(max_bytes_per_s, |counts| Delays {
+            fetches: [counts; 2],
+            ..Delays::default()
+        })
+    }
+
+    fn simulate_signal(
+        max_bytes_per_s: f64,
+        build_delays: fn(DelayCounts) -> Delays,
+    ) -> (f64, f64) {
         let (started_at, mut counts) = (Instant::now(), DelayCounts::default());
-        let mut control = RateControl::new(started_at, [counts; 2], INITIAL_BYTES_PER_S);
+        let mut control = RateControl::new(started_at, Delays::default(), INITIAL_BYTES_PER_S);
         let mut step_bytes = Vec::new();
         for time_ms in 0..10_000 {
             let recent_bytes: f64 = step_bytes.iter().rev().take(50).sum();
             counts.total_count += 1;
             counts.slow_count += u64::from(recent_bytes / 0.05 >= max_bytes_per_s);
             let now = started_at + Duration::from_millis(time_ms);
-            let delays = [counts, DelayCounts::default()];
+            let delays = build_delays(counts);
             let admitted = (0..8).take_while(|_| control.admit(now, delays, 250_000).is_none());
             step_bytes.push(admitted.count() as f64 * 250e3);
         }
@@ -164,6 +207,16 @@ mod tests {
         assert!((300e6..500e6).contains(&bytes_per_s), "{bytes_per_s}");
         assert!(slow_share < 0.15, "{slow_share}");
         assert!(simulate_copies(f64::INFINITY).0 > 1.9e9);
+    }
+
+    #[test]
+    fn queue_in_the_link_limits_the_rate_only_beside_fetches() {
+        let (bytes_per_s, _) = simulate_signal(500e6, |link| Delays {
+            fetches: [DelayCounts { slow_count: 0, ..link }; 2],
+            link,
+        });
+        assert!((300e6..500e6).contains(&bytes_per_s), "{bytes_per_s}");
+        assert!(simulate_signal(500e6, |link| Delays { link, ..Delays::default() }).0 > 1.9e9);
     }
 
     #[test]

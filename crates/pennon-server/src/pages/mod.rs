@@ -93,7 +93,11 @@ impl PageStore {
         let (fill_groups, loading_table_ids, small_fragments) = Default::default();
         Arc::new(Self {
             paid_load_limit: row_load::PaidLoadLimit::new(&runtime.memory),
-            copy_pacer: copy_pacer::CopyPacer::new(cache.clone()),
+            copy_pacer: copy_pacer::CopyPacer::new(
+                cache.clone(),
+                cluster.clone(),
+                tokio::runtime::Handle::current(),
+            ),
             extent_copies: extent_copies::ExtentCopies::new(runtime.memory.get_total_bytes()),
             cache_full_at: Mutex::default(),
             cluster,
