@@ -83,3 +83,7 @@ No run had a violation.
 | Reading the tables one after another moved 200 GB, and the start of the traffic 60 GB | The planner copies a hot shard at once, whether or not the load will outlast the copy | Open |
 | With 300 writer clients on one machine the commit p99 was 4 s, while the nodes took 132 ms | That machine's tunnel was full, at 70,000 packets a second | The later runs have 40 writers. The packets were not classified: the suspect is the pings that each late request starts |
 | The leader gave way five times in three minutes with no fault | I blamed the rule. The samples showed that two transfers left a voter whose host had taken half of its cores. Two at the start of the load gained nothing | Left |
+
+## After the link's pacing
+
+5. Do the paced copies and the paced catch-up remove the two worst periods of a zone's loss?
