@@ -170,3 +170,33 @@ The case now also requires that the planner moves new tables to the restarted no
 It then failed in 1 of 5 runs, probably because pages of dropped copies lowered the other nodes' capacities, so all caches are emptied after the load.
 | 39b8157d: `new_tables_delay_readiness` | another model | As strict. Its table is now sharded, so three smaller ones overfill the node, and it also requires that new tables were moved |
 | `test_build_keeps_its_coverage_across_compactions` | another model | As strict. It failed once because the indexer had added the 40 later rows before it was stopped, so it now checks the version of the first build |
+
+## Since 1e19ebe2
+
+A model that wrote none of these changes read every changed test function, case, workload and benchmark. No test or case was removed.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `keep_row_addresses` in ten cases, `test_rest.py`, `test_inserted_rows.py` and `test_stale_lance_handles.py` | As strict: each keeps its original table. See below for the default | |
+| The same in `test_key_index.py` and `test_index_is_scanned_with_its_metric` | As strict, but neither ran on a converted table | Each has that variant too |
+| The variant `row addresses` of `test_register.py`, and the case `abridged_listing_loses_delete` | Unchanged but weaker: their tables were converted, so row addresses went untested | Both opt out, and the first keeps the converted variant |
+| `test_updates_that_wait_for_one_key_hold_little_memory` | As strict for updates that wait, which now need over 256 rows. Nothing bounded those of one row | A new test gives them the same 1 MiB. 40 reserved 7,880 bytes |
+| `test_row_counts_of_an_old_lance_release_*` | As strict. The refusal is gone, and the true count is required at the tag and the head | |
+| `test_restarts.py` | Weaker: the node was removed, so none returned after it was lost | A variant on three nodes waits for the loss itself |
+| `unreachable_node_is_replaced_only_once_*` | It follows a documented change, and the zones' test has the old assertion. But "found no room" was not checked | Both survivors must be over 90% full |
+| `fill_is_not_overwritten_by_a_changed_copy_of_an_earlier_read` | Stricter: the same interleaving and result, and the fill may not wait | |
+| The layout `sharded` of `test_search_model.py` (new) | Weaker than its first version, which failed three times: its rows and writes are bounded, so the table fits the cache. Every answer is still compared, and `one_shard` is no easier | The timeout is a known issue. No test searches a table that exceeds the cluster's cache |
+| `test_sharded_table_gives_the_right_answer_*` | Stricter in memory and concurrency. Its read timeout is 120 s, not 30, also for the earlier searches | |
+| `test_disk_hits.py`, `one_pass_merges_both_tiers_*` | As strict. Their sizes and gaps follow the new limits | |
+| `failed_create`, `stock_rebuild_conflicts_with_indexer`, `test_stock_writers.py`, the index's simulation | Stricter. The rebuild of a vector index is a new expected failure | |
+| `released.json` | Three messages of the unreleased format 6 changed, and no stored type lost a member | |
+| `pennon-dev` frees a lost node's blocks in steps | Easier: the survivors' disk no longer stalls. The files still vanish at once, and no workload prescribes that stall. Runs before and after it do not compare the service alone | |
+| `vector_search.py` | Easier: 16 kB a row, not 9, so the table is not sharded, and the sharded one misses 10 ms. It also waits for the index to load. Its saturating searches are heavier | The manual gives the memory, and both results |
+| `large_table.py` | Stricter, with limits. Its appends have 1 million rows, not 4, and its default keys are now sequences, so only `--scattered-keys` measures the key index | |
+| `catalog_benchmark` | Easier: a table's barrier, as a fetch passes, and a precise timer. Earlier figures do not compare | |
+| The bench's model and `bench history` | As strict, and stricter: three zones and five more faults. Each other fault of the catalog is rarer in a run of the same length | |
+| `workloads/` | Every sample is unchanged, and three are added. `metadata_bytes` is new, and defaults to the former 128 | |
+| The other Rust tests, and the store simulator | As strict: new arguments, or added assertions | |
+
+The ten cases also ran once without `keep_row_addresses`. Five passed, among them the two in which rows were revived. The other five showed no wrong answer, but reached no verdict on their bug:
+a compaction replaced the fragments of three, one of which then got a retryable conflict, and the two cases of reused file names could not commit their prepared fragments.

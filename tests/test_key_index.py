@@ -85,17 +85,18 @@ def test_old_versions_and_a_restart_rebuild_no_keys(cluster: Cluster, node: Node
         assert read_metric(node, "pennon_loaded_keys_total") <= 11
 
 
-@pytest.mark.parametrize("has_stable_row_ids", [True, False])
+@pytest.mark.parametrize("row_ids", ["stable", "addresses", "converted"])
 def test_keys_of_a_registered_table_follow_lance_commits(
-    cluster: Cluster, node: Node, has_stable_row_ids: bool
+    cluster: Cluster, node: Node, row_ids: str
 ) -> None:
     rows, uri = make_uuid_rows(np.arange(ROW_COUNT)), cluster.get_store_uri("existing/t.lance")
     key_field = pa.field("id", pa.string(), False, {"lance-schema:unenforced-primary-key": "true"})
+    rows = rows.cast(rows.schema.set(0, key_field))
     lance.write_dataset(
-        keep_row_addresses(rows.cast(rows.schema.set(0, key_field))),
+        keep_row_addresses(rows) if row_ids == "addresses" else rows,
         uri,
         max_rows_per_file=COMMIT_ROW_COUNT,
-        enable_stable_row_ids=has_stable_row_ids,
+        enable_stable_row_ids=row_ids == "stable",
         storage_options=cluster.get_store_options(),
     )
     remote_table = RemoteTable(cluster.api, "t")

@@ -13,6 +13,7 @@ from lance.file import LanceFileWriter
 from lance.fragment import DataFile, FragmentMetadata
 from rows import (
     KEYED_SCHEMA,
+    keep_row_addresses,
     make_rows,
     make_vector,
     scan_and_check_take,
@@ -24,6 +25,7 @@ from rows import (
 FORMATS: dict[str, dict[str, Any]] = {
     "stable row ids": {"enable_stable_row_ids": True},
     "row addresses": {"enable_stable_row_ids": False},
+    "converted row addresses": {"enable_stable_row_ids": False},
     "format 2.0 and V1 names": {"data_storage_version": "2.0", "enable_v2_manifest_paths": False},
     "format 2.1": {"data_storage_version": "2.1", "enable_stable_row_ids": True},
 }
@@ -38,9 +40,9 @@ def plain_table(cluster: Cluster, unique_name: str) -> PlainTable:
 def test_table_keeps_its_history_tags_and_indexes_and_leaves_as_plain_lance(
     table: RemoteTable, plain_table: PlainTable, format_name: str
 ) -> None:
-    plain_table.write(
-        make_rows(range(300)), "create", max_rows_per_file=100, **FORMATS[format_name]
-    )
+    rows, keeps_addresses = make_rows(range(300)), format_name == "row addresses"
+    rows = keep_row_addresses(rows) if keeps_addresses else rows
+    plain_table.write(rows, "create", max_rows_per_file=100, **FORMATS[format_name])
     dataset = plain_table.open()
     dataset.delete("id % 10 = 3")
     dataset.tags.create("early", 2)
@@ -53,6 +55,7 @@ def test_table_keeps_its_history_tags_and_indexes_and_leaves_as_plain_lance(
     table.post("register", {"location": plain_table.uri})
     # The fence is one more version.
     assert table.get_version() == dataset.version + 1
+    assert table.open_lance().has_stable_row_ids != keeps_addresses
     for version in range(1, dataset.version + 1):
         registered, original = table.open_lance(version), plain_table.open(version)
         registered.validate()

@@ -30,19 +30,20 @@ def run_command(cluster: Cluster, *arguments: str) -> "subprocess.CompletedProce
     return subprocess.run(command, env=environment, stdout=subprocess.PIPE, check=False)
 
 
-def count_replicas(cluster: Cluster) -> int:
+def list_replicas(cluster: Cluster) -> list[int]:
     tables = json.loads(run_command(cluster, "tables", "--json").stdout)
-    return sum(len(table["nodes"]) for table in tables)
+    return [node_id for table in tables for node_id in table["nodes"]]
 
 
 @pytest.mark.parametrize(
     ("node_count", "disk_bytes", "is_lost"),
-    [(3, "0", False), (3, "1GiB", False), (2, "1GiB", False), (2, "0", True)],
+    [(3, "0", False), (3, "1GiB", False), (2, "1GiB", False), (2, "0", True), (3, "0", True)],
     ids=[
         "from peers",
         "from the disk",
         "from the disk of two nodes",
-        "after its tables were taken away",
+        "after its removal",
+        "after its copies were replaced",
     ],
 )
 def test_rolling_restart_reads_nothing_from_the_store(
@@ -64,13 +65,19 @@ def test_rolling_restart_reads_nothing_from_the_store(
         nodes = cluster.get_nodes("cache")
         for index, node in enumerate(nodes):
             stop_node(node)
-            if is_lost:
+            # A lost node stays listed for a table until that has two other copies.
+            if is_lost and node_count == 2:
                 removal = ["membership", "remove-cache-node", str(node["id"])]
                 wait_until(
                     lambda removal=removal: run_command(cluster, *removal).returncode == 0,
                     "the node is removed",
                 )
-                wait_until(lambda: count_replicas(cluster) == TABLE_COUNT, "the node has no table")
+                wait_until(lambda: len(list_replicas(cluster)) == TABLE_COUNT, "one copy remains")
+            if is_lost:
+                wait_until(
+                    lambda node=node: node["id"] not in list_replicas(cluster),
+                    "the node has no table",
+                )
             nodes[index] = restarted_nodes.enter_context(start_node(node))
 
         for table in tables:

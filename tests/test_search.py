@@ -162,22 +162,24 @@ def test_invalid_search_gets_a_clear_error(table, rows):
 
 
 @pytest.mark.parametrize(
-    ("index_type", "metric", "element_type", "has_stable_row_ids"),
+    ("index_type", "metric", "element_type", "row_ids"),
     [
-        ("IVF_SQ", "cosine", np.float32, True),
-        ("IVF_SQ", "dot", np.float64, True),
-        ("IVF_SQ", "l2", np.float32, False),
-        ("IVF_FLAT", "cosine", np.float64, False),
-        ("IVF_FLAT", "l2", np.float16, True),
+        ("IVF_SQ", "cosine", np.float32, "stable"),
+        ("IVF_SQ", "dot", np.float64, "stable"),
+        ("IVF_SQ", "l2", np.float32, "addresses"),
+        ("IVF_FLAT", "cosine", np.float64, "addresses"),
+        ("IVF_FLAT", "l2", np.float16, "stable"),
+        ("IVF_SQ", "l2", np.float32, "converted"),
     ],
 )
 def test_index_is_scanned_with_its_metric(
-    cluster, database, unique_name, rows, index_type, metric, element_type, has_stable_row_ids
+    cluster, database, unique_name, rows, index_type, metric, element_type, row_ids
 ):
     rows.vectors[:] = rows.vectors.astype(element_type)
     data = rows.convert_to_arrow(element_type)
-    options = {"enable_stable_row_ids": has_stable_row_ids, "max_rows_per_file": 1500}
-    RemoteTable(cluster.api, unique_name).write_lance(keep_row_addresses(data), "create", **options)
+    data = keep_row_addresses(data) if row_ids == "addresses" else data
+    options = {"enable_stable_row_ids": row_ids == "stable", "max_rows_per_file": 1500}
+    RemoteTable(cluster.api, unique_name).write_lance(data, "create", **options)
     table = database.open_table(unique_name)
     build_index(table, index_type, metric=metric)
     table.snapshot().to_lance().delete("id % 3 = 0")

@@ -103,6 +103,29 @@ def test_updates_that_wait_for_one_key_hold_little_memory(private_cluster: Clust
     assert waiting_count >= 8
 
 
+def test_staged_updates_of_one_key_hold_little_memory(private_cluster: Cluster) -> None:
+    update_count, rows = 40, pa.table({"id": [0], "text": ["text"], "count": [0]})
+    database = pennon.connect(private_cluster.url, api_key=private_cluster.api_key)
+    table = database.create_table("queued", rows, "id")
+    private_cluster.set_store_behavior(latency_ms=[3000, 3000])
+    with ThreadPoolExecutor(update_count) as executor:
+        changes = [[{"id": 0, "count": count}] for count in range(update_count)]
+        updates = [executor.submit(table.update, change) for change in changes]
+        samples = []
+
+        def sample_memory() -> bool:
+            size_bytes = private_cluster.sum_metric('pennon_memory_reserved_bytes{pool="requests"}')
+            has_landed = any(update.done() for update in updates)
+            samples.extend([] if has_landed else [size_bytes])
+            return has_landed
+
+        wait_until(sample_memory, "an update lands")
+        private_cluster.set_store_behavior(latency_ms=[0, 0])
+    assert len({update.result().version for update in updates}) == update_count
+    # Each update starts with 256 KiB.
+    assert 0 < samples[-1] < 1 << 20
+
+
 def test_blind_upserts_of_one_key_on_different_nodes_leave_the_last_row(
     cluster: Cluster, table: RemoteTable
 ) -> None:

@@ -1,5 +1,5 @@
 """After a renumbering, `get` of a deleted key returns another key's row, and an upsert or delete of
-it destroys that row. It needs a primary key, no stable row ids (pylance's default), and no live
+it destroys that row. It needs a primary key, no stable row ids, and no live
 fragment with an id of 2^30 or more at the renumbering, as in a work queue that is empty at that
 moment. `--control` stays below the renumbering threshold.
 """

@@ -10,6 +10,7 @@ from support.harness import IS_CONTROL, SMALL_CLUSTER, Cluster, attempt, finish,
 from support.lance_clients import (
     KEY_METADATA,
     build_table_options,
+    keep_row_addresses,
     open_dataset,
     rerun_with_pylance,
 )
@@ -44,7 +45,8 @@ with Cluster(*SMALL_CLUSTER) as cluster:
     delete_result, _ = attempt(lambda: dataset.delete("id = 1"))
     undeleted_ids = [] if isinstance(delete_result, Exception) else table.get([1])["id"].to_pylist()
 
-    lance.write_dataset(rows, mode="create", **build_table_options(cluster, "addresses"))
+    options = build_table_options(cluster, "addresses")
+    lance.write_dataset(keep_row_addresses(rows), mode="create", **options)
     table, dataset = database.open_table("addresses"), open_dataset(cluster, "addresses")
     table.delete(keys=[1])
     commit_unrelated_writes(table)

@@ -1,6 +1,6 @@
 """A distributed compaction is planned (`Compaction.plan`) at a version that `pennon restore` loses. Its queued
-tasks run and are committed after the restore, through new handles. On a table without stable row ids, which
-is pylance's default, the compaction revives a row whose delete was acknowledged AFTER the restore, and removes
+tasks run and are committed after the restore, through new handles. On a table without stable row ids,
+the compaction revives a row whose delete was acknowledged AFTER the restore, and removes
 a row that is live. Unlike in the known issue, the transaction is made after the restore and has new files.
 
 Promises: B1, B5, L5 ("edits rows of a fragment ... whose files are not those that it read").

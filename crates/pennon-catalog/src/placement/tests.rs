@@ -396,6 +396,8 @@ fn unreachable_node_is_replaced_only_once_it_is_lost_and_only_within_the_budget(
     for replicas in model.tables.iter().flat_map(|table| &table.placement.shards) {
         assert!(!replicas.contains(&NodeId(0)) || matches!(replicas[..], [_, NodeId(0)]));
     }
+    let usage = model.measure_nodes();
+    assert!(usage[1..].iter().all(|(utilization, _)| *utilization > 0.9), "{usage:?}");
 }
 
 #[test]
