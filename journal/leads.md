@@ -99,3 +99,17 @@ A model checked each suspicion against the journal, the code or real processes.
 - `large-table.toml` had a p99 of 6.8 ms in 50 s at 146fe1b3, and 48 ms in 80 s at 553c9389, with 14 degraded seconds from 11 s after the node's return. One run each, and not traced.
   It did not recur in three later runs: see [refills.md](refills.md#the-large-table-from-disk).
 - After `benchmarks/large_table.py --edit-share 1`, the refill of the writing node has a fetch p99 of 469 ms: see [range-merges.md](range-merges.md#results). Its upserted keys may lack their runs.
+
+## Logic that is written twice
+
+Of the 29 runs of six similar lines that were added since 1e19ebe2, none is a copy: they are constants, imports and signatures. A model found these among shorter runs and by name.
+
+| Logic | Where |
+|---|---|
+| Read a write's keys, measure them and lock them | `commit_queued_edit` in `write/queued_edits.rs`, and `merge_and_commit` in `write/merge.rs` |
+| Whether a write may be queued, by `MAX_QUEUED_ROW_COUNT` | `write/queued_edits.rs` and `write/insert.rs` |
+| The list of commands that only a cache node sends | `cluster/audit.rs` and `api/authorize.rs`. A new one that the first lacks is logged as `run_command` |
+| Run the command line against a test cluster | `run_command` in `tests/rolling.py`, `tests/release_fixture.py` and `tests/test_restarts.py` |
+| The fixture `plain_table` | `tests/test_register.py` and `tests/test_stable_row_ids.py` |
+| Print a phase's figures, and sum the nodes' CPU time | `report` and `read_cpu_s` in `benchmarks/large_table.py`, `vector_search.py`, `key_index.py` and `many_tables.py` |
+| `keep_row_addresses` | `tests/rows.py` and `tests/cases/support/lance_clients.py`, on purpose: the cases share no code with the other tests |
