@@ -88,6 +88,16 @@ pub struct RowTtl {
     pub ttl_s: u64,
 }
 
+impl RowTtl {
+    /// The transaction property of a commit that deletes expired rows. The catalog applies such a
+    /// commit only while the value is that of the table's time to live.
+    pub const PROPERTY_NAME: &str = "pennon:row-ttl";
+
+    pub fn format_property(&self) -> String {
+        format!("{} s after {}", self.ttl_s, self.column)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CacheNodeInfo {
     pub id: NodeId,

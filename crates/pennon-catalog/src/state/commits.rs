@@ -1,11 +1,11 @@
 //! Finding the outcomes of transactions, and applying deltas.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashSet;
 use pennon_core::{
-    ApiKeyHash, CommitRequest, CommitResult, Conflict, Delta, Error, FileLocation, Operation,
-    RequestDigest, Result, TableName, Version, ensure, error,
+    ApiKeyHash, CommitRequest, CommitResult, Conflict, Delta, Error, FileLocation, Intent, Operation,
+    RequestDigest, Result, RowTtl, TableId, TableName, Version, ensure, error,
 };
 use pennon_proto::catalog::FeedEvent;
 
@@ -53,6 +53,10 @@ impl CatalogState {
             ensure!(!is_repeated, InvalidInput, "the commit names table {table_id} twice");
             if let Some(key_hash) = key_hash {
                 self.metadata.check_write_permission(key_hash, Some(table_id))?;
+            }
+            // A rejection after it is logged would also fail the commits that are resolved against it.
+            if let Intent::Write(write) = &requests[index].intent {
+                self.check_row_ttl(table_id, &write.transaction_properties)?;
             }
             tables.push(self.get_table(table_id)?.clone());
         }
@@ -168,7 +172,21 @@ impl CatalogState {
             delta.table_id
         );
         self.check_deletion_marks(table, delta)?;
+        self.check_row_ttl(delta.table_id, &delta.change.transaction_properties)?;
         table.check_admission(delta, &self.floors)
+    }
+
+    /// A delete of expired rows may arrive after its time to live was changed or ended.
+    fn check_row_ttl(&self, table_id: TableId, properties: &BTreeMap<String, String>) -> Result<()> {
+        if let Some(property) = properties.get(RowTtl::PROPERTY_NAME) {
+            let ttl = self.get_table_info(table_id)?.row_ttl.as_deref();
+            ensure!(
+                ttl.is_some_and(|ttl| ttl.format_property() == *property),
+                InvalidInput,
+                "the time to live of table {table_id} is no longer {property}"
+            );
+        }
+        Ok(())
     }
 }
 

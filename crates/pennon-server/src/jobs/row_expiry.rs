@@ -12,7 +12,7 @@ use arrow::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use imbl::ordmap::DiffItem;
-use pennon_core::{ClusterMetadata, Result, RowTtl, TableId, ensure, error};
+use pennon_core::{ClusterMetadata, Result, RowTtl, TableId, error};
 use pennon_proto::service::VersionSelector;
 use pennon_transport::read_unix_time_ms;
 use tokio::time::{Instant, interval};
@@ -135,18 +135,16 @@ impl RowExpiry {
     }
 
     async fn delete_expired_rows(&self, table_id: TableId, ttl: RowTtl) -> Result<usize> {
-        let catalog = self.cluster.catalog.clone();
+        let catalog = &self.cluster.catalog;
         // One clock that is ahead deletes no row early.
         let now_s = catalog.get_time_ms().min(read_unix_time_ms()) / 1000;
         let condition = build_table_condition(&self.tables, table_id, &ttl, now_s).await?;
-        let check_ttl = move || {
-            let is_unchanged = catalog.read_metadata(|it| find_ttl(it, table_id) == Some(&ttl));
-            ensure!(is_unchanged, Unavailable, "the table's time to live has changed");
-            Ok(())
-        };
         let delete =
-            self.writer.delete_expired_rows(table_id, &condition, MAX_COMMIT_ROW_COUNT, check_ttl);
-        let row_count = Box::pin(delete).await?;
+            self.writer.delete_expired_rows(table_id, &condition, MAX_COMMIT_ROW_COUNT, &ttl);
+        let row_count = match Box::pin(delete).await {
+            Err(_) if find_ttl(&catalog.get_metadata(), table_id) != Some(&ttl) => 0,
+            result => result?,
+        };
         metrics::counter!("pennon_expired_rows_total").increment(row_count as u64);
         Ok(row_count)
     }

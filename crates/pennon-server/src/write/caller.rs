@@ -26,8 +26,6 @@ struct CallerState {
     table_name: Option<TableName>,
     /// `None` if there is nothing to check.
     arrived_at: Option<Instant>,
-    /// Stands for the permission of a job, which has no key.
-    precondition: Option<Box<dyn Fn() -> Result<()> + Send + Sync>>,
     has_stopped_waiting: AtomicBool,
     has_disconnected: AtomicBool,
 }
@@ -45,14 +43,6 @@ impl Caller {
             arrived_at: key_hash.map(|_| Instant::now()),
             ..Default::default()
         }))
-    }
-
-    /// A job of this node, whose write stops once `check` fails on recent metadata.
-    pub(super) fn from_precondition(
-        check: impl Fn() -> Result<()> + Send + Sync + 'static,
-    ) -> Self {
-        let (arrived_at, precondition) = (Some(Instant::now()), Some(Box::new(check) as _));
-        Self(Arc::new(CallerState { arrived_at, precondition, ..Default::default() }))
     }
 
     pub(crate) fn get_key_hash(&self) -> Option<ApiKeyHash> {
@@ -101,7 +91,6 @@ impl Caller {
         catalog: &CatalogClient,
         table_id: Option<TableId>,
     ) -> Result<()> {
-        self.0.precondition.iter().try_for_each(|check| check())?;
         let Some(key_hash) = &self.0.key_hash else { return Ok(()) };
         catalog.read_metadata(|metadata| metadata.check_write_permission(key_hash, table_id))
     }

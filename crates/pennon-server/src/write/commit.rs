@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     CommitRequest, CommitResult, DeletedRow, Error, ErrorKind, Intent, KeyList, NewFragment,
-    Result, RowId, TableHistory, Version, WriteIntent, ensure, error, format_key,
+    Result, RowId, RowTtl, TableHistory, Version, WriteIntent, ensure, error, format_key,
 };
 use pennon_proto::service::{FetchRequest, RowSelector, VersionSelector};
 use pennon_rows::{check_keys, convert_typed_keys, encode_keys};
@@ -63,6 +63,8 @@ pub struct Write<'a> {
     pub may_omit_columns: bool,
     /// The size of the request's message, if the write keeps it in memory.
     pub message_bytes: usize,
+    /// For a delete of expired rows. It lands only while the table has this time to live.
+    pub row_ttl: Option<&'a RowTtl>,
     /// That of the first claim, which a step that restarts for memory inherits.
     sequence_number: OnceLock<SequenceNumber>,
 }
@@ -84,6 +86,7 @@ impl<'a> Write<'a> {
             transaction,
             may_omit_columns: false,
             message_bytes: 0,
+            row_ttl: None,
             sequence_number: OnceLock::new(),
         })
     }
@@ -355,6 +358,9 @@ impl<'a> Write<'a> {
         write.schema_hash = schemas.definition.schema_hash;
         write.omits_columns_since_ms =
             self.may_omit_columns.then_some(self.transaction.started_at_ms);
+        if let Some(ttl) = self.row_ttl {
+            write.transaction_properties.insert(RowTtl::PROPERTY_NAME.into(), ttl.format_property());
+        }
         write.fragments = fragments;
         write.compress_keys();
         let (table_id, intent) = (self.options.table_id, Intent::Write(write));

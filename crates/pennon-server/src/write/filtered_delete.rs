@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use pennon_core::{CommitResult, Result, TableId, ensure, limits::MAX_COMMIT_KEY_COUNT};
+use pennon_core::{CommitResult, Result, RowTtl, TableId, ensure, limits::MAX_COMMIT_KEY_COUNT};
 use pennon_proto::service::RowSelector;
 
 use super::{
@@ -84,19 +84,20 @@ impl Write<'_> {
 
 impl Writer {
     /// Deletes up to `max_row_count` of the rows that match `condition`, for no client. Returns their
-    /// number. It commits nothing if there are none, or once `check` has failed.
+    /// number. It commits nothing if there are none, or once the table no longer has `ttl`.
     pub(crate) async fn delete_expired_rows(
         self: &Arc<Self>,
         table_id: TableId,
         condition: &str,
         max_row_count: usize,
-        check: impl Fn() -> Result<()> + Send + Sync + 'static,
+        ttl: &RowTtl,
     ) -> Result<usize> {
-        let (catalog, caller) = (&self.cluster.catalog, Caller::from_precondition(check));
+        let (catalog, caller) = (&self.cluster.catalog, Caller::default());
         let transaction =
             Transaction::new(catalog, catalog.new_transaction_id(), caller, Some(table_id));
         let options = WriteOptions { table_id, writer_id: rand::random(), base_version: None };
-        let write = Write::start(self, &transaction, options).await?;
+        let mut write = Write::start(self, &transaction, options).await?;
+        write.row_ttl = Some(ttl);
         let delete = write.delete_matching_rows(condition, DeleteScope::AtMost(max_row_count));
         Ok(transaction.supervise(delete).await?.map_or(0, |(_, row_count)| row_count))
     }
