@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashSet;
 use pennon_core::{
-    ApiKeyHash, CommitRequest, CommitResult, Conflict, Delta, Error, FileLocation, Intent, Operation,
-    RequestDigest, Result, RowTtl, TableId, TableName, Version, ensure, error,
+    ApiKeyHash, CommitRequest, CommitResult, Conflict, Delta, Error, FileLocation, Intent,
+    Operation, RequestDigest, Result, RowTtl, TableId, TableName, Version, ensure, error,
 };
 use pennon_proto::catalog::FeedEvent;
 
@@ -177,7 +177,11 @@ impl CatalogState {
     }
 
     /// A delete of expired rows may arrive after its time to live was changed or ended.
-    fn check_row_ttl(&self, table_id: TableId, properties: &BTreeMap<String, String>) -> Result<()> {
+    fn check_row_ttl(
+        &self,
+        table_id: TableId,
+        properties: &BTreeMap<String, String>,
+    ) -> Result<()> {
         if let Some(property) = properties.get(RowTtl::PROPERTY_NAME) {
             let ttl = self.get_table_info(table_id)?.row_ttl.as_deref();
             ensure!(

@@ -359,7 +359,9 @@ impl<'a> Write<'a> {
         write.omits_columns_since_ms =
             self.may_omit_columns.then_some(self.transaction.started_at_ms);
         if let Some(ttl) = self.row_ttl {
-            write.transaction_properties.insert(RowTtl::PROPERTY_NAME.into(), ttl.format_property());
+            write
+                .transaction_properties
+                .insert(RowTtl::PROPERTY_NAME.into(), ttl.format_property());
         }
         write.fragments = fragments;
         write.compress_keys();
