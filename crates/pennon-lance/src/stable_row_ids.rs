@@ -30,6 +30,13 @@ use crate::{
 /// A table whose schema has this metadata, with the value `false`, keeps its row addresses.
 const OPT_OUT_KEY: &str = "pennon:stable-row-ids";
 
+/// Opts the table out. Returns false, and changes nothing, if it has stable row ids or the metadata.
+pub(crate) fn keep_row_addresses(manifest: &mut pb::Manifest) -> bool {
+    manifest.reader_feature_flags & FLAG_STABLE_ROW_IDS == 0
+        && !manifest.schema_metadata.contains_key(OPT_OUT_KEY)
+        && manifest.schema_metadata.insert(OPT_OUT_KEY.into(), b"false".into()).is_none()
+}
+
 /// Returns false, and changes nothing, if the table has stable row ids or must not get them.
 pub(crate) fn assign_row_ids(manifest: &mut pb::Manifest, indices: &[pb::IndexMetadata]) -> bool {
     let fragment_ids = manifest.fragments.iter().map(|fragment| fragment.id);

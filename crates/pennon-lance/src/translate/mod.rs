@@ -55,7 +55,7 @@ use crate::{
         DECODED_MANIFEST_FACTOR, build_state_message, estimate_translation_memory_bytes,
         needs_fragment_guard,
     },
-    stable_row_ids::assign_row_ids,
+    stable_row_ids::{assign_row_ids, keep_row_addresses},
 };
 
 /// Reads the objects and versions of one table. Paths are relative to the table's location.
@@ -104,8 +104,8 @@ pub struct TranslatedCommit {
     pub dependency_version: Option<Version>,
     /// Whether its new files may derive from the rows of the version that it read.
     pub is_edit: bool,
-    /// Whether the client's manifest lacks the primary key or the row ids of the committed one, which
-    /// it can load.
+    /// Whether the client's manifest lacks the primary key, the row ids or the opt-out from them of
+    /// the committed one, which it can load.
     pub needs_reload: bool,
     /// If set, the manifest has segments that its client has not seen. The caller must then commit these
     /// with [`build_index_upkeep_commit`] instead of `intent`, and report that the version exists.
@@ -150,9 +150,11 @@ impl TranslatedCommit {
 }
 
 /// Translates and checks the manifest file that a Lance client built on `parent`.
+/// `keeps_own_manifest` holds if no reply can make the client load the committed one.
 pub async fn translate_manifest(
     parent: &TableState,
     manifest_file: Bytes,
+    keeps_own_manifest: bool,
     source: Arc<dyn TableSource>,
 ) -> Result<TranslatedCommit> {
     source
@@ -182,10 +184,15 @@ pub async fn translate_manifest(
         Base::Empty => manifest.keep_primary_key(parent, false)? && manifest.can_writer_reload(),
         _ => manifest.keep_primary_key(&base, true).map(|_| false)?,
     };
-    // A writer that keeps its own manifest would build its next commit on one without row ids.
-    needs_reload |= parent.version < Version::FIRST
-        && manifest.can_writer_reload()
-        && assign_row_ids(&mut manifest.message, &manifest.indices);
+    // A writer that keeps its own manifest would build its next commit on one without these changes.
+    if !keeps_own_manifest && manifest.can_writer_reload() {
+        if manifest.can_writer_index_stable_row_ids() {
+            needs_reload |= parent.version < Version::FIRST
+                && assign_row_ids(&mut manifest.message, &manifest.indices);
+        } else if matches!(permissions.base, Base::Empty) {
+            needs_reload |= keep_row_addresses(&mut manifest.message);
+        }
+    }
     let base_messages = build_state_message(&base, source.get_file_namer())?.fragments;
     let mut state = manifest.build_empty_state(parent)?;
     // A parent without fragments has no guard, and Lance does not decode the manifest that it commits.

@@ -76,6 +76,12 @@ impl ParsedManifest {
         self.find_lance_major_version() >= Some(14)
     }
 
+    /// An older writer's compaction and index optimization leave stale entries in the indexes of a
+    /// table with stable row ids. See journal/bugs/row-ids-expose-old-lance.md.
+    pub fn can_writer_index_stable_row_ids(&self) -> bool {
+        self.find_lance_major_version() >= Some(15)
+    }
+
     /// Whether the writer cannot decode a manifest with the fragment guard.
     pub fn is_writer_stopped_by_guard(&self) -> bool {
         self.find_lance_major_version().is_some_and(|major_version| major_version <= 12)

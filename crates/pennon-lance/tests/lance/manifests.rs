@@ -136,7 +136,7 @@ impl TestTable {
 
     async fn translate(&self, version: u64, file: Bytes) -> Result<TranslatedCommit> {
         let parent = self.history.get_state(Version(version - 1)).unwrap();
-        translate_manifest(&parent, file, Arc::new(self.clone())).await
+        translate_manifest(&parent, file, false, Arc::new(self.clone())).await
     }
 }
 

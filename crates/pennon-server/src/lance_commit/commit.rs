@@ -53,11 +53,13 @@ struct BatchSummary {
 }
 
 /// Checks `manifest` and keeps its intent. A lost race is reported by the commit, not here.
+/// `keeps_own_manifest` holds for a client that commits by a PUT, whose reply cannot cause a reload.
 pub async fn stage_manifest(
     committer: &Arc<LanceCommitter>,
     handle: &Arc<Handle>,
     staged: &StagedManifest,
     manifest: Bytes,
+    keeps_own_manifest: bool,
 ) -> Result<()> {
     let (table_id, checked_at) = (staged.table_id, Instant::now());
     let name_epoch =
@@ -68,7 +70,7 @@ pub async fn stage_manifest(
     let commit = async {
         // After a lost race the client lists only newer versions, so this must not wait for its retry.
         check_passed_gaps(committer, handle, table_id, parent_version, &manifest).await?;
-        let commit = prepare_commit(committer, staged, &manifest).await?;
+        let commit = prepare_commit(committer, staged, &manifest, keeps_own_manifest).await?;
         if parent_version >= Version::FIRST {
             check_overwrite_read_version(&commit.intent)?;
         }
@@ -102,8 +104,10 @@ async fn prepare_commit(
     committer: &Arc<LanceCommitter>,
     &StagedManifest { table_id, version, .. }: &StagedManifest,
     manifest: &Bytes,
+    keeps_own_manifest: bool,
 ) -> Result<PreparedCommit> {
-    let request = PeerRequest::PrepareCommit { table_id, version, manifest: manifest.clone() };
+    let manifest = manifest.clone();
+    let request = PeerRequest::PrepareCommit { table_id, version, manifest, keeps_own_manifest };
     let send = |node_id| send_request(committer, node_id, request.clone());
     let commit = retry_transient_errors(|| async {
         match send(committer.cluster.find_primary(table_id)).await {

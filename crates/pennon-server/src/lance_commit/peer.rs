@@ -43,6 +43,9 @@ pub(super) enum PeerRequest {
         table_id: TableId,
         version: Version,
         manifest: Bytes,
+        /// As in [`pennon_lance::translate_manifest`].
+        #[serde(default)]
+        keeps_own_manifest: bool,
     },
     /// Answered with the intent of a manifest that was staged on the receiver.
     GetStagedCommit {
@@ -90,9 +93,17 @@ async fn execute_request(
             }
             committer.recent_uploads.insert(table_id, key, size_bytes, confirmed_at_ms);
         }
-        PeerRequest::PrepareCommit { table_id, version, manifest } => {
+        PeerRequest::PrepareCommit { table_id, version, manifest, keeps_own_manifest } => {
             committer.writer.delay_compaction(table_id, COMPACTION_DELAY);
-            return prepare_staged_manifest(committer, table_id, version, manifest).await.map(Some);
+            return prepare_staged_manifest(
+                committer,
+                table_id,
+                version,
+                manifest,
+                keeps_own_manifest,
+            )
+            .await
+            .map(Some);
         }
         PeerRequest::GetStagedCommit { key } => {
             let metadata = committer.cluster.catalog.get_metadata();

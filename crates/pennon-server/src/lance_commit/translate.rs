@@ -34,6 +34,7 @@ pub(super) async fn prepare_staged_manifest(
     table_id: TableId,
     version: Version,
     manifest: Bytes,
+    keeps_own_manifest: bool,
 ) -> Result<PreparedCommit> {
     let table = committer.tables.open_table(table_id).await?;
     if table.get_version().get_next() < version {
@@ -44,7 +45,8 @@ pub(super) async fn prepare_staged_manifest(
     let source = CommitSource::open(committer, &table, true).await?;
     let prepare = async move {
         let translate = async {
-            let commit = translate_manifest(&parent, manifest, source.clone()).await?;
+            let commit =
+                translate_manifest(&parent, manifest, keeps_own_manifest, source.clone()).await?;
             if commit.is_edit {
                 source.check_files_follow_restore(&parent)?;
             }

@@ -47,6 +47,7 @@ pub(super) async fn put_object(
                 handle,
                 &describe_manifest(version, key.into()),
                 data,
+                false,
             )
             .await?;
             return Ok(format_staging_e_tag(services.cluster.info.id));
@@ -59,7 +60,7 @@ pub(super) async fn put_object(
         // A client that was opened without the namespace commits by creating the final manifest.
         ObjectPath::Manifest(version) => {
             let staged = describe_manifest(version, format!("{key}-{}", uuid::Uuid::new_v4()));
-            stage_manifest(&services.committer, handle, &staged, data).await?;
+            stage_manifest(&services.committer, handle, &staged, data, true).await?;
             caller.read_current_info().await?;
             commit_staged_manifests(
                 &services.committer,
