@@ -19,7 +19,7 @@ which passes any lost append. If it loses the conversion, it skips 2^22 fragment
 | Option | Result |
 |---|---|
 | A second commit after a creation or registration | Not built. Programs count versions, and every creating handle would be outdated at once |
-| **Creation: in version 1** | Lance 14 and later read a version back if the reply omits it, as for an overwrite that keeps its key |
+| **Creation: in version 1** | Lance 14 and later read a version back if the reply omits it, as for an overwrite that keeps its key. A commit by PUT has no such reply, and Lance 14 [mishandles the ids](bugs/row-ids-expose-old-lance.md), so both are left out |
 | Registration: only in the fence | Built first. Lance then refused `restore()` of every earlier version: "stable row ids were enabled after it" |
 | **Registration: in every registered version** | The gateway generates their manifests, so the bucket's stay as they are |
 | **Otherwise: a commit once the table has 32 fragments** | For the tables of earlier releases and of older Lance clients. Its transaction is a Rewrite of all fragments, so an outdated edit retries and an append lands |
