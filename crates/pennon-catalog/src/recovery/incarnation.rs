@@ -48,7 +48,11 @@ pub(crate) async fn find_missed_object_id(
     let known_id = context.replica.state.lock().archive.last_object_id;
     let newest_id = find_newest_object_id(&context.store, known_id.unwrap_or(0)..=u64::MAX).await?;
     let Some(object_id) = newest_id.filter(|_| newest_id != known_id) else { return Ok(None) };
-    let stamp = read_trailer(&context.store, object_id).await?.stamp;
+    let stamp = match read_trailer(&context.store, object_id).await {
+        // A later release wrote it, so it is not damaged, and only its stamp is unknown.
+        Err(error) if error.kind == ErrorKind::Unsupported && !error.is_from_store => None,
+        result => result?.stamp,
+    };
     // The object may be that of a later leader.
     context.raft.read_index().await?;
     let (state, cluster_id) = (context.replica.clone_state(), context.get_cluster_id()?);
@@ -64,7 +68,8 @@ fn is_object_missed(
 ) -> bool {
     let is_unreserved = object_id > state.archive.reserved_object_id;
     let Some(stamp) = stamp else {
-        // Before format version 6. A fenced cluster writes its last object after the takeover.
+        // A format before version 6, or after this build's. A fenced cluster writes its last object
+        // after the takeover.
         let is_own = state.has_claimed_bucket() || !is_takeover;
         return is_own && is_unreserved && object_id > state.get_max_earlier_object_id();
     };
