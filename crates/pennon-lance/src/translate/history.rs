@@ -1,11 +1,13 @@
 //! The manifests of an existing table to its history.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lance_table::format::pb;
-use pennon_core::{Delta, Operation, Result, TableState, TransactionId, Version, ensure};
+use pennon_core::{
+    Delta, Fragment, FragmentId, Operation, Result, TableState, TransactionId, Version, ensure,
+};
 use prost::Message;
 
 use super::{
@@ -32,20 +34,50 @@ pub struct HistoryTranslator {
     state: TableState,
     /// The fragments of the last manifest. An unchanged one is not read again.
     messages: Vec<pb::DataFragment>,
-    assigns_row_ids: bool,
+    /// This version and the later ones get stable row ids.
+    first_stable_version: Option<Version>,
+    /// The last fragment with each id, in the versions that have got stable row ids.
+    last_fragments: HashMap<FragmentId, Arc<Fragment>>,
+    last_reuse_version: Option<Version>,
 }
 
 impl HistoryTranslator {
     pub fn new(source: Arc<dyn TableSource>) -> Self {
         let state = TableState::new_uncommitted(source.get_table_id());
-        Self { source, state, messages: Vec::new(), assigns_row_ids: false }
+        Self {
+            source,
+            state,
+            messages: Vec::new(),
+            first_stable_version: None,
+            last_fragments: HashMap::new(),
+            last_reuse_version: None,
+        }
     }
 
-    /// If `head_file` lacks stable row ids and can get them, every version gets them. Lance refuses to
-    /// restore one without them in a table that has them.
-    pub fn assign_row_ids_as_for(&mut self, head_file: &Bytes) {
-        self.assigns_row_ids = ParsedManifest::parse(head_file)
-            .is_ok_and(|mut head| assign_row_ids(&mut head.message, &head.indices));
+    /// If `head_file` lacks stable row ids and can get them, every version from `first_version` on
+    /// gets them. Lance refuses to restore one without them in a table that has them.
+    pub fn assign_row_ids_as_for(&mut self, head_file: &Bytes, first_version: Version) {
+        self.first_stable_version = ParsedManifest::parse(head_file)
+            .is_ok_and(|mut head| assign_row_ids(&mut head.message, &head.indices))
+            .then_some(first_version);
+    }
+
+    /// The last version that may have got the stable row ids of an earlier one for other rows. An
+    /// overwrite by an old Lance release starts the fragment ids again.
+    pub fn get_last_reuse_version(&self) -> Option<Version> {
+        self.last_reuse_version
+    }
+
+    fn record_fragments(&mut self, delta: &Delta) {
+        for fragment in delta.change.added_fragments.iter().map(|state| &state.fragment) {
+            let shares_no_file = |last: Arc<Fragment>| {
+                !last.files.iter().any(|old| fragment.files.iter().any(|new| new.id == old.id))
+            };
+            if self.last_fragments.insert(fragment.id, fragment.clone()).is_some_and(shares_no_file)
+            {
+                self.last_reuse_version = Some(delta.version);
+            }
+        }
     }
 
     /// The state of the last manifest.
@@ -60,9 +92,8 @@ impl HistoryTranslator {
         manifest_file: &Bytes,
     ) -> Result<Delta> {
         let mut manifest = ParsedManifest::parse(manifest_file)?;
-        if self.assigns_row_ids {
-            assign_row_ids(&mut manifest.message, &manifest.indices);
-        }
+        let assigns_row_ids = self.first_stable_version.is_some_and(|first| first <= version)
+            && assign_row_ids(&mut manifest.message, &manifest.indices);
         let parent = &self.state;
         let mut state = manifest.build_empty_state(parent)?;
         ensure!(state.version == version, InvalidInput, "the file holds version {}", state.version);
@@ -90,6 +121,9 @@ impl HistoryTranslator {
             timestamp_ms: state.timestamp_ms,
             operation: Operation::Lance { transaction: manifest.transaction, is_row_level: false },
         };
+        if assigns_row_ids {
+            self.record_fragments(&delta);
+        }
         (self.state, self.messages) = (state, manifest.message.fragments);
         Ok(delta)
     }

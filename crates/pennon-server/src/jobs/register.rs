@@ -81,7 +81,8 @@ pub async fn register_table(
             .check_registration(name.clone(), source.location.clone(), properties.clone())
             .await?;
         let (registration, fence) =
-            read_registration(&source, name, primary_key.as_deref(), properties).await?;
+            read_registration(&source, name, primary_key.as_deref(), properties, Version::FIRST)
+                .await?;
         let result = fence_and_register(registrar, registration, &fence).await;
         match &result {
             Ok(info) => {
@@ -156,12 +157,14 @@ async fn withdraw_fence(source: &BucketTable, fence: &Fence, error: &Error) -> R
     store.update_object(&fence.key, priority, unfence).await
 }
 
-/// Reads and checks the table, and writes nothing.
+/// Reads and checks the table, and writes nothing. No version before `first_stable_version` gets
+/// stable row ids.
 async fn read_registration(
     source: &Arc<BucketTable>,
     name: TableName,
     primary_key: Option<&str>,
     properties: BTreeMap<String, String>,
+    first_stable_version: Version,
 ) -> Result<(Registration, Fence)> {
     let (Registrar { cluster, runtime, store, .. }, location) =
         (&*source.registrar, &source.location);
@@ -179,8 +182,10 @@ async fn read_registration(
         .reserve_memory(max_bytes * (concurrency + 1 + 2 * DECODED_MANIFEST_FACTOR as u64))
         .await?;
     let mut translator = HistoryTranslator::new(source.clone());
-    translator
-        .assign_row_ids_as_for(&store.get(&manifests[&head_version].key, Priority::Demand).await?);
+    translator.assign_row_ids_as_for(
+        &store.get(&manifests[&head_version].key, Priority::Demand).await?,
+        first_stable_version,
+    );
     let reads = manifests.into_iter().map(|(version, ObjectInfo { key, .. })| {
         let store = store.clone();
         async move { store.get(&key, Priority::Demand).await.map(|file| (version, file)) }
@@ -224,6 +229,12 @@ async fn read_registration(
         };
         states.push((translator.get_state().clone(), delta));
         head_file = file;
+    }
+    // One stable row id must not name two rows, so the versions before the reuse keep their addresses.
+    if let Some(version) = translator.get_last_reuse_version() {
+        drop((states, translator, stored_keys, directory, head_file));
+        source.memory.shrink(u64::MAX).await?;
+        return Box::pin(read_registration(source, name, primary_key, properties, version)).await;
     }
     let schema = TableSchema::new(&translator.get_state().definition)?;
     pennon_rows::check_null_row_size(schema.get_arrow_schema())?;
