@@ -45,7 +45,7 @@ What such nodes have missed is now paced, and they stay unreachable until they h
 
 ## Restarts
 
-A starting node listened for about 300 ms before it had joined, which takes four store requests, and writes waited for that. It now refuses RPC handshakes until then.
+A starting node listened for about 300 ms before it had joined, which takes four store requests, and writes waited for that. It now refuses RPC handshakes until then, for at most 3 s: without that limit, no node relayed `force-admit` after a restart of all nodes.
 The commit p99 of each 13 s of `rolling-restart.toml` was 112 to 119 ms during the restarts, in one run. It had been 370 to 470 ms in the second of each restart, so the two figures have different windows.
 
 ## A zone with delay or loss

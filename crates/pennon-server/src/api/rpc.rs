@@ -5,7 +5,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU32, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -45,6 +45,9 @@ use crate::{
 const CONNECTION_BYTES: usize = 4 << 10;
 /// A routing map of thousands of tables takes milliseconds, and is built on a background thread.
 const MAX_INLINE_MAP_TABLE_COUNT: u64 = 64;
+/// A node that has not joined refuses connections for this long. After that the catalog may lack a
+/// quorum, and the node must relay `pennon status` and `force-admit`.
+const JOIN_REFUSAL_DURATION: Duration = Duration::from_secs(3);
 const MAX_REQUEST_BYTES: usize = 256 << 20;
 /// A bound on the size of a parsed transaction, as a multiple of its JSON.
 const TRANSACTION_EXPANSION_FACTOR: usize = 16;
@@ -71,6 +74,7 @@ pub async fn serve(
     let handler = Arc::new(RpcHandler {
         services,
         threads,
+        started_at: Instant::now(),
         worker_runtime: Handle::current(),
         connections: Arc::new(()),
         next_peer_index: AtomicU32::new(0),
@@ -90,6 +94,7 @@ pub async fn serve(
 struct RpcHandler {
     services: Arc<Services>,
     threads: RpcThreads,
+    started_at: Instant,
     /// Runs the requests that must finish even if their connection closes.
     worker_runtime: Handle,
     /// Each connection holds a clone.
@@ -143,7 +148,8 @@ impl Handler for RpcHandler {
     async fn authenticate(&self, identity: RemoteIdentity) -> Result<ClientState> {
         // Joining takes several store requests, for which the caller need not wait.
         let has_joined = self.services.cluster.catalog.get_last_barrier_sent_at().is_some();
-        pennon_core::ensure!(has_joined, Unavailable, "this node has not joined the cluster yet");
+        let is_joining = !has_joined && self.started_at.elapsed() < JOIN_REFUSAL_DURATION;
+        pennon_core::ensure!(!is_joining, Unavailable, "this node has not joined the cluster yet");
         let principal = match identity {
             RemoteIdentity::ApiKey(key) => Some(self.services.authorizer.authenticate(&key).await?),
             RemoteIdentity::Node(_) => None,
