@@ -201,17 +201,23 @@ def test_first_start_that_is_killed_at_any_step_can_be_repeated(
     def count_log_lines(text: str) -> int:
         return sum(path.read_text().count(text) for path in (tmp_path / "data").glob("*.log"))
 
+    def count_archive_objects() -> int:
+        paths = (tmp_path / "data").glob("store*/objects/index")
+        return sum(path.read_bytes().count(b"_pennon/archive/") for path in paths)
+
     # The first write of the Raft log, the entry that migrates the state, and the first archive.
     for measure_progress in [
         partial(count_bytes, "catalog-*/log-*"),
         partial(count_log_lines, "started to lead"),
-        partial(count_bytes, "store*/*"),
+        count_archive_objects,
     ]:
         initial_progress = measure_progress()
         command = [BINARY, "dev", "--no-indexer", "--data-dir", tmp_path / "data", *SETTINGS]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
             try:
-                while measure_progress() == initial_progress:
+                # A late kill in the previous step may have let the only archive through.
+                deadline = time.monotonic() + 30
+                while measure_progress() == initial_progress and time.monotonic() < deadline:
                     assert process.poll() is None
                     time.sleep(0.002)
                 nodes = psutil.Process(process.pid).children()
