@@ -602,6 +602,12 @@ impl CatalogClient {
         self.shared.sessions.catalog_time.get_time_ms()
     }
 
+    /// A time that the catalog has reached, or 0 before the first heartbeat. Unlike
+    /// [`Self::get_time_ms`], no jump of this node's clocks advances it.
+    pub fn get_reported_time_ms(&self) -> u64 {
+        self.shared.sessions.reported_time_ms.load(Ordering::Relaxed)
+    }
+
     /// [`Self::get_time_ms`] as a value that keeps no task of the client running.
     pub fn build_clock(&self) -> Clock {
         let catalog_time = self.shared.sessions.catalog_time.clone();

@@ -128,6 +128,8 @@ pub(crate) struct SessionManager {
     pub replica: Replica,
     pub clock: Clock,
     pub catalog_time: Arc<TimeEstimate>,
+    /// The catalog time in the last heartbeat's reply. 0 until the first.
+    pub reported_time_ms: AtomicU64,
     pub load_report: Mutex<Option<Arc<LoadReport>>>,
     /// `None` until the first heartbeat.
     pub transaction_lifetime_s: Mutex<Option<u64>>,
@@ -158,6 +160,7 @@ impl SessionManager {
             clock,
             load_report,
             transaction_lifetime_s,
+            reported_time_ms: AtomicU64::default(),
             recovery_epoch: AtomicU64::default(),
             cluster_version: 0.into(),
             node,
@@ -364,6 +367,7 @@ impl SessionManager {
                 .await?;
             *session.answered_at.lock() = Instant::now();
             self.catalog_time.record_reply(sent_at, timestamp_ms);
+            self.reported_time_ms.store(timestamp_ms, Ordering::Relaxed);
             *self.transaction_lifetime_s.lock() = Some(transaction_lifetime_s);
             self.cluster_version.store(cluster_version, Ordering::Relaxed);
             self.discovery.add_addresses(&member_addresses);

@@ -137,7 +137,7 @@ impl RowExpiry {
     async fn delete_expired_rows(&self, table_id: TableId, ttl: RowTtl) -> Result<usize> {
         let catalog = &self.cluster.catalog;
         // One clock that is ahead deletes no row early.
-        let now_s = catalog.get_time_ms().min(read_unix_time_ms()) / 1000;
+        let now_s = catalog.get_reported_time_ms().min(read_unix_time_ms()) / 1000;
         let condition = build_table_condition(&self.tables, table_id, &ttl, now_s).await?;
         let delete =
             self.writer.delete_expired_rows(table_id, &condition, MAX_COMMIT_ROW_COUNT, &ttl);
