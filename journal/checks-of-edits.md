@@ -17,7 +17,7 @@ A tester who wrote none of them ran real processes on a heavily loaded machine, 
 
 | Check | Extent |
 |---|---|
-| 30 writers of increments, updates, upserts and deletes on 40 keys, beside `delete(where=)` and a time to live on the columns that they change. Writes were cancelled, repeated with their ids, sent twice at once, or overflowed. Nodes and leaders were killed, paused and cut off, and the store failed. Every version of those keys was compared with the acknowledged write of that number, and the other rows at the end | Five runs on registered tables, with 47,000 versions and 56 faults. Three had 20,000 rows. Two had 2.6 million, in shards and with two steps to a filter. The first three checked for expiry only every 50 s. The last two, after the fixes, did so every second, and expired 175 of the edited rows |
+| 30 writers of increments, updates, upserts and deletes on 40 keys, beside `delete(where=)` and a time to live on the columns that they change. Writes were cancelled, repeated with their ids, sent twice at once, or overflowed. Nodes and leaders were killed, paused and cut off, and the store failed. Every version of those keys was compared with the acknowledged write of that number, and the other rows at the end | Five runs on registered tables, with 46,929 versions and 55 faults. Three had 20,000 rows. Two had 2.6 million, in shards and with two steps to a filter. The first three checked for expiry only every 50 s. The last two, after the fixes, did so every second, and expired 175 of the edited rows |
 | Random histories of pylance 15 before and after a conversion: appends, deletes, whole and partial `merge_insert`, compactions, index optimization, restores, native writes, and a deregistration. Each step checked scans, saved `_rowid`s, `take`, `get` and nine index types | 61 histories, a third converted by the later commit. 8 more had row ids above 2^54, and 12 more stopped at the removed key above |
 | A handle from before the conversion, and one from before `add_columns` and a backfill | 18 and 10 operations. Each landed correctly or conflicted |
 | `add_columns` of 16 unusual fields, in three file formats | On format 2.0, pylance cannot compact a table with a null struct |
