@@ -102,7 +102,7 @@ A model checked each suspicion against the journal, the code or real processes.
 
 ## Logic that is written twice
 
-Of the 29 runs of six similar lines that were added since 1e19ebe2, none is a copy: they are constants, imports and signatures. A model found these among shorter runs and by name.
+Of the 29 runs of six similar lines that were added from 1e19ebe2 to b5edf9dc, none is a copy: they are constants, imports and signatures. A model found these among shorter runs and by name.
 
 | Logic | Where |
 |---|---|
@@ -113,3 +113,4 @@ Of the 29 runs of six similar lines that were added since 1e19ebe2, none is a co
 | The fixture `plain_table` | `tests/test_register.py` and `tests/test_stable_row_ids.py` |
 | Print a phase's figures, and sum the nodes' CPU time | `report` and `read_cpu_s` in `benchmarks/large_table.py`, `vector_search.py`, `key_index.py` and `many_tables.py` |
 | `keep_row_addresses` | `tests/rows.py` and `tests/cases/support/lance_clients.py`, on purpose: the cases share no code with the other tests |
+| The set-up of a cluster and a namespace | The cases `rollback_of_finalized_upgrade_hides_archive` and `handle_that_creates_by_uri_cannot_commit`, and several older ones |

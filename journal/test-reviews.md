@@ -196,6 +196,7 @@ A model that wrote none of these changes read every changed test function, case,
 | `catalog_benchmark` | Easier: a table's barrier, as a fetch passes, and a precise timer. Earlier figures do not compare | |
 | The bench's model and `bench history` | As strict, and stricter: three zones and five more faults. Each other fault of the catalog is rarer in a run of the same length | |
 | `workloads/` | Every sample is unchanged, and three are added. `metadata_bytes` is new, and defaults to the former 128 | |
+| f2bfdef1: `test_first_start_that_is_killed_at_any_step_can_be_repeated` (new) | Its third step watched the size of a directory, and could hang. It now watches archive objects, but after 30 s with no progress any step kills anyway, so a lost trigger would pass | |
 | The other Rust tests, and the store simulator | As strict: new arguments, or added assertions | |
 
 The ten cases also ran once without `keep_row_addresses`. Five passed, among them the two in which rows were revived. The other five showed no wrong answer, but reached no verdict on their bug:
