@@ -201,3 +201,12 @@ A model that wrote none of these changes read every changed test function, case,
 
 The ten cases also ran once without `keep_row_addresses`. Five passed, among them the two in which rows were revived. The other five showed no wrong answer, but reached no verdict on their bug:
 a compaction replaced the fragments of three, one of which then got a retryable conflict, and the two cases of reused file names could not commit their prepared fragments.
+
+## The liveness check of `link-partitions`
+
+Seed 515 failed at 9b52a25b. The only voters that reached the cache nodes lacked the store, and the leader refused version 2 of a new table until an archive.
+That refusal is the rule that keeps a recovery from reusing a version number, and it is older than the change of timing that made this seed reach it. The check
+now accepts that one error, and only if no serving voter can archive. **That is weaker**, and the outage has a row in the known issues. Its author has not shown that a
+new leader could tell whether the inherited archive lists the table as only declared.
+
+`clients_doc_example_fails` gained the two columns that the manual's example now uses.

@@ -4,6 +4,7 @@ on 600 rows. Its last statement raises ValueError with pylance 15.
 
 import os
 import re
+from datetime import datetime, timezone
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +17,7 @@ if IS_CONTROL:
 vectors = np.random.default_rng(0).random((601, 16)).tolist()
 rows = [
     {"id": index, "text": "a", "metadata": "b", "vector": vector}
+    | {"hit_count": 0, "accessed_at": datetime.now(timezone.utc)}
     for index, vector in enumerate(vectors)
 ]
 

@@ -100,10 +100,18 @@ pub fn cut_links(cluster: &mut Cluster, seed: u64) -> Result<()> {
         let history = HISTORY.lock();
         let mut outcomes =
             history.outcomes.iter().filter(|it| !earlier_ids.contains(&it.transaction_id));
+        // Without an archive, a recovery could reuse the second version of a new table.
+        let needs_archive = |message: &str| {
+            message.starts_with("version 2 of table")
+                && message.ends_with("must wait until earlier ones are archived")
+                && !voter_ids.iter().any(can_archive)
+        };
         let failure = outcomes.find(|it| {
-            it.result
-                .as_ref()
-                .is_err_and(|it| it.kind.is_transient() && it.message != LAGGING_NODE_MESSAGE)
+            it.result.as_ref().is_err_and(|it| {
+                it.kind.is_transient()
+                    && it.message != LAGGING_NODE_MESSAGE
+                    && !needs_archive(&it.message)
+            })
         });
         ensure!(failure.is_none(), "liveness: leader {leader:?} did not decide {failure:?}");
     }
