@@ -3,7 +3,9 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -138,3 +140,38 @@ def test_rows_that_only_the_primary_loaded_reach_the_second_copy(
         stop_node(primary_node)
         assert table.take(np.arange(ROW_COUNT))["value"].to_pylist() == values.to_pylist()
         assert count_store_loads(second_node) == load_count
+
+
+def test_node_that_returns_warms_the_rows_that_it_missed(tmp_path: Path) -> None:
+    absence_s, arguments = 8, ["--catalog-nodes", "1", "--cache-nodes", "2"]
+    random = np.random.default_rng(0)
+
+    def make_rows(first_id: int) -> pa.Table:
+        values = [random.bytes(1000) for _ in range(100)]
+        return pa.table({"id": np.arange(100) + first_id, "value": values})
+
+    with start_cluster(tmp_path, *arguments) as cluster:
+        database = pennon.connect(cluster.url, cluster.api_key)
+        tables = [
+            database.create_table(f"t{index}", make_rows(0), primary_key="id")
+            for index in range(20)
+        ]
+        nodes = cluster.get_nodes("cache")
+        os.kill(nodes[1]["pid"], signal.SIGSTOP)
+        try:
+            time.sleep(absence_s)
+            rows = make_rows(100)
+            for table in tables:
+                table.append(rows)
+        finally:
+            os.kill(nodes[1]["pid"], signal.SIGCONT)
+
+        def has_warmed() -> bool:
+            for table in tables:
+                assert table.get(list(range(100, 200)))["value"].equals(rows["value"])
+            warmed_bytes = read_metric(nodes[1], "pennon_warmed_bytes_total")
+            return warmed_bytes >= len(tables) * 100_000
+
+        wait_until(has_warmed, "the node has copied every missed row")
+        wait_until(lambda: len(list_replicas(cluster)) == 2 * len(tables), "the node serves again")
+        assert sum_metric(nodes, "pennon_fetch_misses_total") == 0

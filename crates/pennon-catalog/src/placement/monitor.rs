@@ -38,6 +38,9 @@ const LOAD_COLLECTION_DURATION: Duration = Duration::from_secs(2);
 /// After all nodes were silent, the first to return waits this long for the others, whose disks may
 /// be warm, before it gets their shards.
 const FULL_RESTART_GRACE: Duration = Duration::from_secs(3);
+/// A node that was unreachable for longer lacks so many new rows, which are the most read, that it
+/// warms its shards again before it serves them.
+const MAX_WARM_ABSENCE: Duration = Duration::from_secs(5);
 /// The weight of the newest second in a table's smoothed fetch rate.
 const LOAD_SMOOTHING_WEIGHT: f64 = 0.2;
 /// A lower smoothed fetch rate is forgotten.
@@ -194,6 +197,7 @@ impl NodeMonitor {
             node_capacities: BTreeMap::new(),
             departures: Departures::new(),
             known_node_ids: BTreeSet::new(),
+            unreachable_since: BTreeMap::new(),
         };
         loop {
             let slept_at = Instant::now();
@@ -236,6 +240,8 @@ struct Controller {
     departures: Departures,
     /// The cache nodes in the metadata at the last check.
     known_node_ids: BTreeSet<NodeId>,
+    /// When this leader first saw each node as unreachable.
+    unreachable_since: BTreeMap<NodeId, Instant>,
 }
 
 impl Controller {
@@ -263,6 +269,10 @@ impl Controller {
 
         let (mut changes, mut incarnations) = (Vec::new(), Vec::new());
         let mut restarted_nodes = BTreeSet::new();
+        self.unreachable_since.retain(|node_id, _| metadata.unreachable_nodes.contains(node_id));
+        for &node_id in metadata.unreachable_nodes.iter() {
+            self.unreachable_since.entry(node_id).or_insert_with(Instant::now);
+        }
         for NodeReport { info, incarnation, .. } in fresh_reports() {
             let known_info = metadata.cache_nodes.get(&info.id);
             let is_draining = known_info.is_some_and(|known_info| known_info.is_draining);
@@ -278,6 +288,9 @@ impl Controller {
                     || context.replica.feed.is_node_current(info.id))
             {
                 changes.push(MetadataChange::Reachability { node_id: info.id, is_reachable: true });
+                if self.unreachable_since[&info.id].elapsed() > MAX_WARM_ABSENCE {
+                    restarted_nodes.insert(info.id);
+                }
             }
             if known_info != Some(&info) {
                 changes.push(MetadataChange::CacheNode(info.id, Some(info)));

@@ -81,6 +81,7 @@ pub(super) struct NodeInput {
     /// The table bytes that the node can hold, or 0 if it has not reported.
     pub capacity_bytes: u64,
     pub has_disk_tier: bool,
+    /// Also set for a node that returns after a long absence. Either may lack rows of its shards.
     pub has_restarted: bool,
     /// Nodes with equal numbers are in one zone.
     pub zone_number: usize,

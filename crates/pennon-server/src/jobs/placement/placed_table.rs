@@ -17,6 +17,8 @@ pub(super) struct PlacedTable {
     pub shards: ShardIndexes,
     pub warmed_shards: ShardIndexes,
     second_copy_shards: ShardIndexes,
+    /// Those of `shards` for which the node is a replica, and not in `warming_nodes`.
+    served_shards: ShardIndexes,
     /// Whether `second_copy_shards` has changed since the pages got their eviction class.
     has_stale_classes: bool,
     /// See [`super::warmer::WarmingEvent::NeedsStore`].
@@ -51,7 +53,12 @@ impl PlacedTable {
         let (own_id, old_placement) =
             (placer.cluster.info.id, std::mem::replace(&mut self.placement, placement.clone()));
         if old_placement.split_row_ids != placement.split_row_ids {
-            for set in [&mut self.shards, &mut self.warmed_shards, &mut self.second_copy_shards] {
+            for set in [
+                &mut self.shards,
+                &mut self.warmed_shards,
+                &mut self.second_copy_shards,
+                &mut self.served_shards,
+            ] {
                 *set = remap_shards(&old_placement, set, placement);
             }
         }
@@ -60,10 +67,11 @@ impl PlacedTable {
         self.warmed_shards.retain(|shard| shards.contains(shard));
         let second_copy_shards = shards.iter().copied().filter(is_second_copy).collect();
         self.has_stale_classes |= second_copy_shards != self.second_copy_shards;
-        // A second copy that is to become the primary may have lost pages to eviction.
+        // A replica that is to warm again has missed fills, or lost pages of a second copy to eviction.
         let is_warming = |shard: &u32| placement.warming_nodes.contains(&(*shard, own_id));
         let rewarmed_shards: ShardIndexes =
-            self.second_copy_shards.iter().copied().filter(is_warming).collect();
+            self.served_shards.iter().copied().filter(is_warming).collect();
+        self.served_shards = shards.iter().copied().filter(|shard| !is_warming(shard)).collect();
         (self.shards, self.second_copy_shards) = (shards, second_copy_shards);
         // A warming task inserts pages with the class that they had when its pass began.
         let is_classifying = self.has_stale_classes && self.warmed_shards == self.shards;
