@@ -54,6 +54,15 @@ Not fixed:
 The last two predate [version gaps](version-gaps.md). Their copies check the same records, with 999,999 subtracted from the versions after the restore, and its
 empty version taken for a compaction. The unchanged `promise_check.py` finds no write that explains that version.
 
+## A node that warms again after its return
+
+On 20591e92, three cache nodes held 150 small tables and one of 21 shards. One or two were paused or cut off for 6.5 to 20 s under writes, sometimes just before a second
+pause, a failover or a kill. Five runs had 63 faults, 89,133 writes and 266,566 reads, with no wrong answer and no failed native request. Every node answered at the end.
+The one run that sampled the placement saw each returning node warm, and then serve again. The load was light, so the runs say nothing of latency.
+
+Four more runs each lost a paused node. Two recorded the status, SIGHUP, at the moment when the shell that had started them exited. A stopped `sleep` dies
+the same way, so the fault is the harness's. That may also be how [an earlier paused node](checks-after-fixes.md#the-last-checks) ended.
+
 ## Not tried
 
 Rotation and finalization under partitions; a finalization beside a change of voters; sharded tables across these recoveries; a jump of a sole voter's clocks

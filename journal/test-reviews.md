@@ -209,6 +209,10 @@ That refusal is the rule that keeps a recovery from reusing a version number, an
 now accepts that one error, and only if no serving voter can archive. **That is weaker**, and the outage has a row in the known issues. Its author has not shown that a
 new leader could tell whether the inherited archive lists the table as only declared.
 
+A model that did not write the change read it, and did not run the seed. The exemption is narrow, the refusal is documented, and no check of safety changes. It is **not as strict**:
+it also accepts the refusal when the leader has not changed and no archive lists the declaration. That was [a real bug](version-gaps.md#tables-without-the-gap), which this check found in seeds 497, 513
+and 521, and would now miss. A strict form would also require that the table is older than the leader, or was in one of its copies with no version.
+
 `clients_doc_example_fails` gained the two columns that the manual's example now uses.
 
 ## Late range merges
