@@ -87,3 +87,23 @@ No run had a violation.
 ## After the link's pacing
 
 5. Do the paced copies and the paced catch-up remove the two worst periods of a zone's loss?
+
+The same workload at 9b52a25b, on other machines that were selected in the same way. Their bare server had a p99 of 30.7 ms, not 14.0, so only large differences count.
+
+| Period | Median second's p99 | Seconds over 61 ms, twice the bare server | Failed fetches | Before |
+|---|---|---|---|---|
+| The first 30 s of traffic | 59 ms | 12 of 30 | 0 | 46 to 202 ms in the first 20 s |
+| No fault | 38 ms | 5 of 70 | 0 | 30 ms |
+| No fault, the next minute | 82 ms, not traced | 40 of 62 | 0 | |
+| The leader's zone is cut off | 58 ms. The first second had 831 ms | 23 of 60 | 1 | 8,833 failed |
+| Its shards are copied | 52 ms | 4 of 16 | 0 | 274 ms |
+| It returns | Over 1 s | 26 of 29 | 101,376 | Over 1 s |
+| Another zone is killed | Over 1 s | 33 of 33 | 187,382 | 1,085,181 failed in both |
+
+Each node had 230 to 480 tables open, the leader sent 13 MB/s, and the service took 19 cores in place of 31. The copy limit stayed at its floor of 32 MB/s throughout: on these links
+the signal is nearly always on, so a repair takes three times as long. No session of a healthy node was reported lost.
+
+The return still failed 2 to 3% of the fetches. The returned nodes' slow requests waited up to 1.9 s for the store. They had become primaries at once, without the rows of 75 s of commits, and a fifth of
+the fetched ids are recent rows. A node that returns after 5 s now warms again first, as a restarted one does.
+
+6. Does that end the failures at a zone's return?

@@ -218,5 +218,5 @@ and 521, and would now miss. A strict form would also require that the table is 
 ## Late range merges
 
 `test_range_merges_keep_pins_and_lineage_through_the_loss_of_a_node[1000003]` failed once at 9b52a25b, on a saturated machine: its bases had not merged after 90 s. Seven further runs passed.
-In the four that were measured, the wait took up to 33 s, every run evicted pages, and three had merges that failed for lack of memory and were repeated after a delay. The failed run's logs were not kept.
+In the four that were measured, the wait took up to 33 s, every run evicted pages, and three had failed merges beside refused reservations of memory. The failed run's logs were not kept.
 The cause is not fixed. A late merge is now an expected failure with a row in the known issues, after the same checks of every row. **That is weaker**, and nobody else has reviewed it.
