@@ -107,3 +107,9 @@ The return still failed 2 to 3% of the fetches. The returned nodes' slow request
 the fetched ids are recent rows. A node that returns after 5 s now warms again first, as a restarted one does.
 
 6. Does that end the failures at a zone's return?
+
+No. With that change (20591e92 without the fixes just before it), on unselected machines where the bare server itself failed 12% of its fetches, the cut failed 5 fetches. The return failed 423,163 in 11 s, and then none for 17 s.
+The lasting 2 to 3% were gone, but the leader changed during that burst, which is not traced. Killing another zone 30 s after the return failed 545,140 in 33 s, many of them as loads from the store. By reading, the returned copies
+were still warming at the pacer's floor. The machines differ too much to call the change a gain or a loss. It stays because its test shows that the node otherwise serves without those rows.
+
+Next: let a returned node serve its old rows while it copies only those that it missed, first and unpaced, and find why the leader gives way at the return.

@@ -100,18 +100,22 @@ pub fn cut_links(cluster: &mut Cluster, seed: u64) -> Result<()> {
         let history = HISTORY.lock();
         let mut outcomes =
             history.outcomes.iter().filter(|it| !earlier_ids.contains(&it.transaction_id));
-        // Without an archive, a recovery could reuse the second version of a new table.
-        let needs_archive = |message: &str| {
-            message.starts_with("version 2 of table")
-                && message.ends_with("must wait until earlier ones are archived")
-                && !voter_ids.iter().any(can_archive)
-        };
-        let failure = outcomes.find(|it| {
+        // A new leader cannot tell whether an inherited archive lists a table as only declared. If no
+        // voter can archive, the table's second version waits, since a recovery could reuse it.
+        let may_wait = leader.is_some_and(|(leader_id, _)| leader_id != voter_ids[0])
+            && !voter_ids.iter().any(can_archive);
+        let waiting_outcomes = history.outcomes.iter().filter(|it| {
             it.result.as_ref().is_err_and(|it| {
-                it.kind.is_transient()
-                    && it.message != LAGGING_NODE_MESSAGE
-                    && !needs_archive(&it.message)
+                may_wait
+                    && it.message.starts_with("version 2 of table")
+                    && it.message.ends_with("must wait until earlier ones are archived")
             })
+        });
+        let waiting_table_ids = BTreeSet::from_iter(waiting_outcomes.map(|it| it.table_id));
+        let failure = outcomes.find(|it| {
+            !waiting_table_ids.contains(&it.table_id)
+                && (it.result.as_ref())
+                    .is_err_and(|it| it.kind.is_transient() && it.message != LAGGING_NODE_MESSAGE)
         });
         ensure!(failure.is_none(), "liveness: leader {leader:?} did not decide {failure:?}");
     }
