@@ -99,11 +99,9 @@ async fn leader_that_restarted_without_the_store_commits_and_admits_cache_nodes(
         if has_store && leader_id != Some(node_id) {
             break;
         }
-        if has_store {
-            // The others borrow a lease within a renewal interval of their start. Before that, this
-            // would be a restart of all voters, after which only a leader with the store gets one.
-            tokio::time::sleep(Duration::from_secs(3)).await;
-        }
+        // The others borrow their first lease within a renewal interval of their start. If none has,
+        // this is like a restart of all voters, after which only a leader with the store gets one.
+        tokio::time::sleep(Duration::from_secs(3)).await;
         cluster.store = if has_store { healthy_store.clone() } else { failing_store.clone() };
         cluster.kill_node(node_id);
         cluster.start_node(node_id).await;
