@@ -224,3 +224,15 @@ A simulation of the workload's 60 s with 400,000 rows in RAM. Each cell has the 
 | 3, the default | 4.70, 0.51 | 3.62, 0.51 | 3.07, 0.37 |
 
 Knowing every row's probability would give 2.70. Where the device is the limit, an earlier admission saves 3%, and an insert with its eviction costs about three reads' CPU time. So the policy stays.
+
+## The collapse after fa68ad1f
+
+On an otherwise idle 32-core EPYC VM, without link-time optimization. Latencies are p99s in ms, and no answer was wrong. The commits ran `disk-tier.toml` alternately, with
+`data.rows=1000000 warmup_s=5 duration_s=10 read.rate=18000 write.rate=360`. At most 0.26 cores were stolen.
+
+| Commit | Fetch | Failed fetches | Fetches a CPU-second |
+|---|---|---|---|
+| `1e19ebe2` | 6.6, infinite, infinite | 0, 8,385, 30,348 | 5,352, 3,888, 2,927 |
+| `9b52a25b` | Infinite, infinite, 12.0 | 2,579, 14,792, 0 | 4,273, 3,735, 4,704 |
+
+Each passes one of three runs, so the shorter polls did not remove the collapse.

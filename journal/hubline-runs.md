@@ -128,3 +128,22 @@ With no event, the capacity at `7187768` was 154,000 fetches/s, for four seeds, 
 All runs in the table carry 4,000 commits/s. In the second and the last, the generator itself was too late for a valid
 run. The service takes 15 cores and the generator 8.5, so a busy thread often waits for a CPU. The worst
 periods follow the lost node's return. [fetch-threads.md](fetch-threads.md) has the analysis.
+
+## 1e19ebe2 against 9b52a25b
+
+On an otherwise idle 32-core EPYC VM, without link-time optimization. Latencies are p99s in ms, and no answer was wrong. The commits ran alternately, with
+`data.rows=1000000 event=[] warmup_s=5 duration_s=20 read.connections=53000 cache.ram_ratio=3.5`.
+
+| Commit | Cores stolen | Result | Fetch | `latest` | Commit | Fetches a CPU-second |
+|---|---|---|---|---|---|---|
+| `1e19ebe2` | 0.01 | Passes | 7.9 | 8.6 | 120 | 16,905 |
+| `9b52a25b` | 0.02 | Passes | 7.4 | 8.1 | 119 | 16,750 |
+| `1e19ebe2` | 0.19 | Fails | 9.5 | 10.9 | 532 | 14,578 |
+| `9b52a25b` | 0.89 | Disturbed | 37.9 | 44.3 | 696 | 14,537 |
+| `1e19ebe2` | 4.78 | Disturbed, 33 failed fetches | 189 | 208 | 9,634 | 12,639 |
+| `9b52a25b` | 3.20 | Disturbed | 55.3 | 66.6 | 8,585 | 12,114 |
+
+The CPU cost shows neither a regression nor a gain. Only the first pair had a quiet host.
+
+One full run of `8beb6684`, with `event.degraded_s=1`, had 15 cores stolen and a start delay of 1,098. It answered 17,326 fetches/s, failed 10,958,490 fetches,
+and left 201 commits unacknowledged. All 60 seconds were degraded. It was not repeated.

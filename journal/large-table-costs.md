@@ -70,3 +70,21 @@ Their conflict check still runs on the sequencer if another commit lands during 
 | Row ids and `created_at` outside the catalog | Voters took 300 to 600 MB for 3 billion loaded rows. Wide rows that are upserted still take about 3 B of row id and 2 B of `created_at` each |
 
 Every node of a table still applies each of its deltas, and moves its locator for each merge. A restart replays the recent ones: see [range-merges.md](range-merges.md#results).
+
+## 500 million rows at 8beb6684
+
+On an otherwise idle 32-core EPYC VM, without link-time optimization. Latencies are p99s in ms, and no answer was wrong. One run of `benchmarks/large_table.py --rows 500000000 --disk-bytes-per-row 13`. The load took 81 s and made 57 shards.
+
+| Phase | Fetch | Worst second | Commit |
+|---|---|---|---|
+| Fetches alone | 5.1 | 97.3 | |
+| With upserts | 6.7 | 7.7 | 133 |
+| A node's loss | 5.4 | 7.4 | 130 |
+| Its refill, placed after 17.1 s | 7.8 | 14.3 | 138 |
+| Its restart, ready after 2.1 s | 6.0 | 9.0 | 124 |
+
+No fetch failed in these phases. Against 5 million rows, a request costs 1.07 times the CPU time and a commit 0.83 times, with 0.46 of the bytes in RAM against 0.81.
+The run fails one check: before the loss one node had 1,184 MiB and the others 2,012 to 2,064, which is 37% from the mean (limit 25%).
+
+One run of `large-table.toml` passes with no degraded second: fetches 6.2, commits 121 and 1,342 fetches a CPU-second.
+Of two runs before `ec0e5fcd`, at 5.8 and 6.0, the second had failed with one degraded second before the event.

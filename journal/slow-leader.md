@@ -75,3 +75,8 @@ takes 17 ms on average and at most 21 ms, with 1 ms a message and syncs of up to
 Its heartbeats kept the followers from campaigning until it fell silent, so commits stopped for 1.9 to 2.5 s. A follower now also suspects a leader
 that answers no ping for 690 ms. In `zone-faults`, which has that fault, commits resumed within 1.4 s in 100 seeds. The leader still falls silent without a quorum, because a
 follower whose own link works would otherwise refuse every pre-vote.
+
+## A full run of 8beb6684
+
+On an otherwise idle 32-core EPYC VM, without link-time optimization. Latencies are p99s in ms, and no answer was wrong. `slow-nodes.toml` passes, with 0.29 cores stolen: fetches 6.7, commits 155, no failed fetch and 6,852 fetches a CPU-second.
+The slow cache node has no degraded second, the two slow leaders and the killed one 1 each, and the paused one 2.

@@ -58,3 +58,18 @@ Nothing was changed for it: the earlier 3 seconds came from a saturated machine 
 On separate machines the leader gave way five times in three minutes with no fault. The guess was that all voters were equally noisy. Their samples showed episodes in which one voter lost
 40 to 50% of its cores to the host, and the last two transfers each left that voter. Two earlier ones, as the load began, gained nothing. No backoff was added.
 A transfer there takes 25 to 60 ms, and a cache node needs about five more round trips until its first barrier. Sending the renewal of its subscriptions with the opening of the session would save one.
+
+## Full runs
+
+On an otherwise idle 32-core EPYC VM, without link-time optimization. Latencies are p99s in ms, and no answer was wrong. Three runs of `zone-loss.toml` at `9b52a25b`:
+
+| Result | Cores stolen | Fetch | Commit | Failed fetches | Degraded seconds of events | Other degraded seconds, with the late share |
+|---|---|---|---|---|---|---|
+| Passes | 0.00 | 2.6 | 132 | 0 | 2 | None |
+| Fails | 0.16 | 301 | 502 | 1,717 | 4. Pinned: 2 for the pause and 1 for the kill (limits 0) | 0 (50%), 93 (89%), 94 (47%), 104 (4%) |
+| Fails, with 377 in the worst 10 s | 0.01 | 27 | 371 | 0 | 2 | 3 (21%), 5 (13%), 93 (23%), 94 (61%) |
+
+Both failures include seconds 93 and 94, which are 18 s after the dead zone's return. The cause was not traced.
+
+One run of `rolling-restart.toml` at `8beb6684`, with 0.08 cores stolen, fails. The restarts have 1 degraded second (1% late), and the drain 2 (34% and 12% late, in seconds 118 and 123).
+Its fetch p99 is 3.8, with no failed fetch. It has 877 fetches a CPU-second, where `553c9389` had 1,514 and 1,370 on another VM. The two were not run side by side.
