@@ -114,3 +114,12 @@ Of the 29 runs of six similar lines that were added from 1e19ebe2 to b5edf9dc, n
 | Print a phase's figures, and sum the nodes' CPU time | `report` and `read_cpu_s` in `benchmarks/large_table.py`, `vector_search.py`, `key_index.py` and `many_tables.py` |
 | `keep_row_addresses` | `tests/rows.py` and `tests/cases/support/lance_clients.py`, on purpose: the cases share no code with the other tests |
 | The set-up of a cluster and a namespace | The cases `rollback_of_finalized_upgrade_hides_archive` and `handle_that_creates_by_uri_cannot_commit`, and several older ones |
+
+## After the runs on separate machines
+
+- `zone-loss.toml` stalled in seconds 93 and 94 in two of three runs at 9b52a25b, and not at 033d1fd0. That is about when the returned nodes become warm. Three changes act then: a node starts to report
+  its overhead, recovered pages are swept, and the parallel refill ends. None was ruled out.
+- The link's signal held the copy limit at its floor on every noisy link. A limit relative to the delay without copies was not tried.
+- The planner copied 200 GB while tables were read one after another. A copy should have to repay its bytes.
+- A late request starts pings every 10 ms, so many clients on a full link add to its load. 300 writers on one machine filled it.
+- 3 billion rows ran only from RAM, and only with consecutive keys.
