@@ -78,8 +78,8 @@ No run had a violation.
 | After a clean restart of all nodes, each copied 2.5 to 11 GB | A starting node had listed no table yet, so its whole disk counted as overhead, and the planner dropped second copies | Fixed. On one machine with 5.2 GB cached, alternately: 2.4, 2.5 and 2.0 GB were copied before, and 0 twice after. Three attempts at a small test passed on the old build too, so it has none |
 | A zone that returned after `replication_delay_s` deleted its disks' contents, and the next zone's loss failed 30% of the fetches | The planner took lost nodes off every shard at once | Fixed: a lost node stays listed until the shard has two other copies. The returning nodes then kept 10 to 13 of their 15 GB |
 | Each node had 1,900 of the 2,400 tables open, and 330 placed | They were opened while the links were full. A round of maintenance held every table, which counted as a use. My measuring of every table's size had made those rounds take 2 of every 3 s | Fixed, after the runs above. It caused most of the feed's 31 MB/s |
-| Copies at 100 MB/s a node took the p99 from 30 to 250 ms | The pacer saw the disk and the RPC threads, and not the link | See [refills.md](refills.md) |
-| A returning zone stopped the healthy nodes' sessions for 6 s | By reading: its nodes asked the leader for all their histories at once | See [silent-nodes.md](silent-nodes.md) |
+| Copies at 100 MB/s a node took the p99 from 30 to 250 ms | The pacer saw the disk and the RPC threads, and not the link | The pacer now also pings three peers, and slows while all are 5 ms late. The next section has the result |
+| A returning zone stopped the healthy nodes' sessions for 6 s | By reading: its nodes asked the leader for all their histories at once | Its missed events are now paced, and it stays unreachable until it has applied them. The next section has the result |
 | Reading the tables one after another moved 200 GB, and the start of the traffic 60 GB | The planner copies a hot shard at once, whether or not the load will outlast the copy | Open |
 | With 300 writer clients on one machine the commit p99 was 4 s, while the nodes took 132 ms | That machine's tunnel was full, at 70,000 packets a second | The later runs have 40 writers. The packets were not classified: the suspect is the pings that each late request starts |
 | The leader gave way five times in three minutes with no fault | I blamed the rule. The samples showed that two transfers left a voter whose host had taken half of its cores. Two at the start of the load gained nothing | Left |
