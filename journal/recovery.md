@@ -6,7 +6,7 @@ creation times, metadata versions, common table ids and chains of predecessors. 
 
 ## The design
 
-`recovery/incarnation.rs` has the only decision, and `recovery/procedure.rs` acts on it.
+`incarnation.rs` has the only decision, and `recovery/procedure.rs` acts on it.
 
 1. A recovery takes the first free `_pennon/incarnations/<number>` with a conditional PUT, and logs the number before
    its first import. It never adopts a number that it finds, because a lost log may have served under it.

@@ -179,7 +179,7 @@ A model that wrote none of these changes read every changed test function, case,
 |---|---|---|
 | `keep_row_addresses` in ten cases, `test_rest.py`, `test_inserted_rows.py` and `test_stale_lance_handles.py` | As strict: each keeps its original table. See below for the default | |
 | The same in `test_key_index.py` and `test_index_is_scanned_with_its_metric` | As strict, but neither ran on a converted table | Each has that variant too |
-| The variant `row addresses` of `test_register.py`, and the case `abridged_listing_loses_delete` | Unchanged but weaker: their tables were converted, so row addresses went untested | Both opt out, and the first keeps the converted variant |
+| The variant `row addresses` of `test_register.py`, and the case `truncated_listing_loses_delete` | Unchanged but weaker: their tables were converted, so row addresses went untested | Both opt out, and the first keeps the converted variant |
 | `test_updates_that_wait_for_one_key_hold_little_memory` | As strict for updates that wait, which now need over 256 rows. Nothing bounded those of one row | A new test gives them the same 1 MiB. 40 reserved 7,880 bytes |
 | `test_row_counts_of_an_old_lance_release_*` | As strict. The refusal is gone, and the true count is required at the tag and the head | |
 | `test_restarts.py` | Weaker: the node was removed, so none returned after it was lost | A variant on three nodes waits for the loss itself |

@@ -30,7 +30,7 @@ def test_page_of_newest_versions_is_complete_after_an_upload(table: RemoteTable)
 
 
 def test_column_is_dropped_after_a_race_with_many_appends(table: RemoteTable) -> None:
-    """Lance refuses a Project if the listing of its second attempt is abridged."""
+    """Lance refuses a Project if the listing of its second attempt is truncated."""
     table.create(make_rows([0]))
     table.post("lease/acquire", {"kind": "compaction", "duration_s": 600})
     keys = iter(range(600))

@@ -22,9 +22,9 @@ its work was, or on its second attempt.
 Rejected: the transaction's `read_version`, which Lance overwrites; refusing every edit after an abridged
 listing, which Lance 14 would never redo and which a lost handle would forget.
 
-**Tests:** The cases `abridged_listing_loses_delete`, `limited_listing_omits_versions`,
+**Tests:** The cases `truncated_listing_loses_delete`, `limited_listing_omits_versions`,
 `old_version_read_rejects_delete`, `slow_edit_starves_beside_appends` and
-`credential_refresh_disables_abridgement`, and `tests/test_stale_lance_handles.py`.
+`credential_refresh_disables_truncation`, and `tests/test_stale_lance_handles.py`.
 
 **Cost:** An append that was 4,000 versions behind took 512 requests and 0.4 s, under the commit lock. An edit
 that is over 8,192 versions behind on every attempt still fails. The `mixed` benchmark was not repeated.

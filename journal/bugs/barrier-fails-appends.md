@@ -15,6 +15,6 @@ across such a Rewrite, those that had read the fragment conflicted, and the othe
 The barrier now follows the head, so an edit that has lost its race is redone and not refused. A handle's retained barrier
 shows that its next edit of that fragment read a later version, so a thread that polls `versions()` no longer starves it.
 
-**Tests:** The cases `barrier_fails_unrelated_append`, `barrier_misses_edit_of_compacted_fragment` and `shared_old_lance_handle_reverts_edit`.
+**Tests:** The cases `conflict_commit_fails_unrelated_append`, `conflict_commit_misses_edit_of_compacted_fragment` and `shared_old_lance_handle_reverts_edit`.
 
 **Cost:** None. An edit whose attempts each take longer than the retention, beside other writers, still never lands.

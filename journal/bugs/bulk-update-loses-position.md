@@ -12,7 +12,7 @@ restarted behind all the others, and then held twice as much while it waited for
 because the writes behind it may hold that memory. Any write that still restarts keeps its age. The same load then had 8 shortages.
 In a shorter run side by side, the builds had 22 and 0.
 
-**Tests:** Unit tests in `write/memory.rs` and `write/arbiter.rs`. The load took minutes on a busy machine, and is not a test.
+**Tests:** Unit tests in `write/memory.rs` and `write/key_lock_manager.rs`. The load took minutes on a busy machine, and is not a test.
 
 **Cost:** A shortage can hold keys for 2 s longer. Throughput did not improve: both builds took about 18 s for each update on that machine.
 

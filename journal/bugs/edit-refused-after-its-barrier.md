@@ -9,7 +9,7 @@ compared the outdated edit with the barrier's parent and refused it, instead of 
 
 **Fix:** A committed barrier stages the conflict itself, so the manifest is not translated.
 
-**Tests:** The case `edit_is_refused_after_its_barrier` delays the primary's feed. Of 400 random histories, 19 ended in a refusal or an unknown result before this fix and
+**Tests:** The case `edit_is_refused_after_its_conflict_commit` delays the primary's feed. Of 400 random histories, 19 ended in a refusal or an unknown result before this fix and
 that for a removed fragment in `barrier-fails-appends.md`. None of 800 did afterwards.
 
 **Cost:** None.

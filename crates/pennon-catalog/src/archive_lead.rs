@@ -11,25 +11,15 @@
 //!
 //! The leader alone checks this. Its applied state only lags the archive. See journal/version-gaps.md.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use pennon_core::{
-    Change, CommitRequest, Delta, ErrorKind, Intent, Operation, RequestDigest, Result, TableId,
-    VERSION_STEP, Version, ensure, error,
-};
-use tokio::time::{Instant, sleep};
+use pennon_core::{Delta, Operation, Result, TableId, VERSION_STEP, Version, ensure, error};
 
 use crate::{
-    history_budget::ArchiveBacklog,
-    leader_handle::LeaderHandle,
-    sequencer::Request,
+    archive_backlog::ArchiveBacklog,
     state::{CatalogState, TableOrigin, TableRecord},
 };
-
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// The tables that an archive object may list as only declared. Lock it after the state.
 #[derive(Default)]
@@ -112,55 +102,16 @@ impl ArchiveLead<'_> {
     }
 }
 
-fn is_separator_due(table: &TableRecord) -> bool {
+pub(crate) fn is_separator_due(table: &TableRecord) -> bool {
     table.origin == TableOrigin::RestoredDeclaration && table.get_version() == Version::FIRST
-}
-
-/// Call it after a table's first commit, and after one that was refused as `Overloaded`.
-pub(crate) async fn commit_separator_if_due(leader: &LeaderHandle, table_id: TableId) {
-    if let Some(intent) = build_due_separator(leader, table_id)
-        && let Err(error) = commit_own_intent(leader, table_id, intent).await
-    {
-        tracing::info!(%table_id, %error, "did not commit a separator");
-    }
-}
-
-/// Submits a commit of the leader itself, which waits briefly if the table needs an archive first.
-pub(crate) async fn commit_own_intent(
-    leader: &LeaderHandle,
-    table_id: TableId,
-    intent: Intent,
-) -> Result<()> {
-    let deadline = Instant::now() + ARCHIVE_TIMEOUT;
-    let transaction_id = leader.context.new_transaction_id();
-    let requests = Arc::new(vec![CommitRequest { transaction_id, table_id, intent }]);
-    loop {
-        let request = Request::Commit(requests.clone(), RequestDigest::default(), None, None, None);
-        match leader.sequencer.submit_request(request, Duration::ZERO).await {
-            Err(error) if error.kind == ErrorKind::Overloaded && Instant::now() < deadline => {
-                sleep(RETRY_DELAY).await
-            }
-            output => return output.map(drop),
-        }
-    }
-}
-
-fn build_due_separator(leader: &LeaderHandle, table_id: TableId) -> Option<Intent> {
-    let state = leader.context.replica.state.lock();
-    let head = state.get_table(table_id).ok().filter(|it| is_separator_due(it))?.history.get_head();
-    let (next_fragment_id, next_row_id) = (head.next_fragment_id, head.next_row_id);
-    Some(Intent::Lance {
-        parent_version: head.version,
-        change: Change { next_fragment_id, next_row_id, ..Change::default() },
-        transaction: Bytes::new(),
-        is_row_level: true,
-    })
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use futures::FutureExt;
-    use pennon_core::{TableState, TransactionId};
+    use pennon_core::{Change, TableState, TransactionId};
 
     use super::*;
     use crate::state::{BlockAddress, Retention, Span};

@@ -6,6 +6,7 @@ use pennon_core::{
     CommitRequest, Delta, Error, ErrorKind, Intent, KeyList, Result, RowId, TableId, Version,
     WriteSummary, check_summaries, ensure, error,
 };
+use pennon_raft::FileSystem;
 use quick_cache::sync::Cache;
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -14,9 +15,10 @@ use tokio::{
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
-    archive::DecodedCache,
-    context::Context,
+    archive::{ArchiveReader, DecodedCache},
+    machine::Replica,
     state::{BlockAddress, MAX_LARGE_DELTA_BYTES},
+    threads::run_blocking,
 };
 
 /// A permit covers one segment of the archive in memory, so a long check delays no other for long.
@@ -31,6 +33,9 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct ArchivedConflicts {
+    replica: Arc<Replica>,
+    archive: Arc<ArchiveReader>,
+    file_system: Arc<dyn FileSystem>,
     segment_permits: Semaphore,
     comparison_permits: Semaphore,
     /// All checks share one read of each segment.
@@ -38,17 +43,6 @@ pub(crate) struct ArchivedConflicts {
     /// By table, base version and hash of the write set. A check can outlast the timeout of its
     /// request, and the retry then resumes it.
     checks: Cache<(TableId, Version, u128), Arc<Mutex<CheckedRange>>>,
-}
-
-impl Default for ArchivedConflicts {
-    fn default() -> Self {
-        Self {
-            segment_permits: Semaphore::new(MAX_CONCURRENT_SEGMENT_COUNT),
-            comparison_permits: Semaphore::new(MAX_CONCURRENT_COMPARISON_COUNT),
-            segments: DecodedCache::new(SUMMARY_CACHE_BYTES),
-            checks: Cache::new(MAX_CACHED_CHECK_COUNT),
-        }
-    }
 }
 
 struct ArchivedCommit {
@@ -102,21 +96,36 @@ async fn wait_in_queue<T>(acquire: impl Future<Output = T>) -> Result<T> {
 }
 
 impl ArchivedConflicts {
+    pub fn new(
+        replica: Arc<Replica>,
+        archive: Arc<ArchiveReader>,
+        file_system: Arc<dyn FileSystem>,
+    ) -> Self {
+        Self {
+            replica,
+            archive,
+            file_system,
+            segment_permits: Semaphore::new(MAX_CONCURRENT_SEGMENT_COUNT),
+            comparison_permits: Semaphore::new(MAX_CONCURRENT_COMPARISON_COUNT),
+            segments: DecodedCache::new(SUMMARY_CACHE_BYTES),
+            checks: Cache::new(MAX_CACHED_CHECK_COUNT),
+        }
+    }
+
     /// As [`pennon_core::TableHistory::check_conflicts`], on the whole conflict window.
     pub async fn check_conflicts(
         &self,
-        context: &Context,
         table_id: TableId,
         base_version: Version,
         write_set: (KeyList, Vec<RowId>),
     ) -> Result<()> {
-        let history = context.replica.state.lock().get_table(table_id)?.history.clone();
+        let history = self.replica.state.lock().get_table(table_id)?.history.clone();
         let write_set = Arc::new(write_set);
         let held_set = write_set.clone();
         let check = move || history.check_conflicts(base_version, &held_set.0, &held_set.1);
-        match context.run_blocking(check).await? {
+        match run_blocking(&*self.file_system, check).await? {
             Err(error) if error.kind == ErrorKind::Expired => {
-                let range = self.check_archive(context, table_id, base_version, write_set).await?;
+                let range = self.check_archive(table_id, base_version, write_set).await?;
                 range.map(drop).ok_or(error)
             }
             result => result,
@@ -125,15 +134,11 @@ impl ArchivedConflicts {
 
     /// Call it after `request` has failed with `Expired`. Fails if an archived commit conflicts with
     /// it. Returns whether it now depends on no such commit, and is worth another attempt.
-    pub async fn advance_write(
-        &self,
-        context: &Context,
-        request: &mut CommitRequest,
-    ) -> Result<bool> {
+    pub async fn advance_write(&self, request: &mut CommitRequest) -> Result<bool> {
         let Intent::Write(write) = &mut request.intent else { return Ok(false) };
         let base_version = write.base_version.min(write.resolved_version);
         let write_set = Arc::new((write.list_keys().into_owned(), write.list_row_ids()));
-        let range = self.check_archive(context, request.table_id, base_version, write_set).await?;
+        let range = self.check_archive(request.table_id, base_version, write_set).await?;
         Ok(range
             .inspect(|range| write.advance_to(range.last_version, &range.relocations))
             .is_some())
@@ -145,16 +150,12 @@ impl ArchivedConflicts {
             .retain_values(|commits| commits.last().is_some_and(|it| it.timestamp_ms >= floor_ms));
     }
 
-    async fn load_segment(
-        &self,
-        context: &Context,
-        address: BlockAddress,
-    ) -> Result<Arc<[ArchivedCommit]>> {
+    async fn load_segment(&self, address: BlockAddress) -> Result<Arc<[ArchivedCommit]>> {
         let load = async {
             let _permit = wait_in_queue(self.segment_permits.acquire()).await?;
-            let deltas: Vec<Delta> = context.archive.read_uncached_block(address).await?;
+            let deltas: Vec<Delta> = self.archive.read_uncached_block(address).await?;
             let summarize = || Arc::<[_]>::from_iter(deltas.into_iter().map(ArchivedCommit::new));
-            let commits = context.run_blocking(summarize).await?;
+            let commits = run_blocking(&*self.file_system, summarize).await?;
             let size_bytes = commits.iter().map(ArchivedCommit::get_size_bytes).sum();
             Ok((commits, size_bytes))
         };
@@ -167,13 +168,12 @@ impl ArchivedConflicts {
     /// all in the conflict window.
     async fn check_archive(
         &self,
-        context: &Context,
         table_id: TableId,
         base_version: Version,
         write_set: Arc<(KeyList, Vec<RowId>)>,
     ) -> Result<Option<CheckedRange>> {
         let read_table = || {
-            let state = context.replica.state.lock();
+            let state = self.replica.state.lock();
             let table = state.get_table(table_id)?;
             let (oldest, floor_ms) =
                 (table.history.get_oldest_state(), state.floors.transaction_ms);
@@ -186,7 +186,7 @@ impl ArchivedConflicts {
             return Ok(None);
         };
         let hashed_set = write_set.clone();
-        let hash = context.run_blocking(move || hash_write_set(&hashed_set)).await?;
+        let hash = run_blocking(&*self.file_system, move || hash_write_set(&hashed_set)).await?;
         let cache_key = (table_id, base_version, hash);
         let shared_range = self.checks.get_or_insert_with(&cache_key, || {
             let (last_version, relocations) = (first_version, Vec::new());
@@ -196,11 +196,11 @@ impl ArchivedConflicts {
         let mut range = wait_in_queue(shared_range.lock()).await?;
         while range.last_version < last_version {
             let version = range.last_version;
-            let Some(address) = context.archive.find_segment(&archive, version.get_next()).await?
+            let Some(address) = self.archive.find_segment(&archive, version.get_next()).await?
             else {
                 return Ok(None);
             };
-            let segment = self.load_segment(context, address).await?;
+            let segment = self.load_segment(address).await?;
             let count_up_to = |version| segment.partition_point(|it| it.summary.version <= version);
             let indexes = count_up_to(version)..count_up_to(last_version);
             let commits = &segment[indexes.clone()];
@@ -223,7 +223,8 @@ impl ArchivedConflicts {
                 check_summaries(base_version, &write_set.0, &write_set.1, summaries)
             };
             let _permit = wait_in_queue(self.comparison_permits.acquire()).await?;
-            let conflict = context.run_blocking(check).await?.err().or(range.conflict.take());
+            let conflict =
+                run_blocking(&*self.file_system, check).await?.err().or(range.conflict.take());
             match conflict {
                 Some(_) => range.relocations.clear(),
                 None => range.relocations.extend(relocations),

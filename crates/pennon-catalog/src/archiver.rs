@@ -17,8 +17,8 @@ use crate::{
         ArchiveReader, Checkpoint, MetadataHashes, Stamp, Trailer, add_metadata, encode_block,
         format_object_key,
     },
+    incarnation::{record_earlier_archive, verify_log},
     leader_handle::LeaderHandle,
-    recovery::incarnation::{record_earlier_archive, verify_log},
     state::{
         ArchiveUpdate, BlockAddress, CatalogState, ClosedSpan, GarbageBatch, Output, Record,
         RestoreStatus, Segment, Span, TableRecord, TableUpdate,

@@ -6,16 +6,15 @@
 //! clocks, which recovers the length of an outage. So one wrong clock expires nothing. See
 //! `journal/bugs/catalog-time-follows-one-clock.md`.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use pennon_core::{ClusterMetadata, NodeId, Result};
-use pennon_proto::catalog::{Clock, method};
+use pennon_proto::catalog::Clock;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::context::{Context, MEMBER_REQUEST_TIMEOUT};
+use crate::config::MEMBER_REQUEST_TIMEOUT;
 
 /// The clock is read several times a second. A longer interval is a pause of the process or a jump
 /// of a local clock, and only other nodes can tell which.
@@ -36,7 +35,6 @@ const SAMPLE_LIFETIME_MS: i64 = 1500;
 const MAX_UNCONFIRMED_LAG_MS: i64 = 500;
 /// A host with a voter and a cache node gives two samples of one clock.
 const MIN_QUORUM_SAMPLE_COUNT: usize = 3;
-const VOTER_SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
 const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The first polls are 1 ms apart, because the sessions of a new leader wait for its first sample.
 const SHORT_POLL_COUNT: i64 = 8;
@@ -76,13 +74,13 @@ struct ClockState {
     samples: BTreeMap<NodeId, Sample>,
 }
 
-struct Electorate {
+pub(crate) struct Electorate {
     other_voter_ids: Vec<NodeId>,
     has_cache_nodes: bool,
 }
 
 impl Electorate {
-    fn new(other_voter_ids: Vec<NodeId>, metadata: &ClusterMetadata) -> Self {
+    pub fn new(other_voter_ids: Vec<NodeId>, metadata: &ClusterMetadata) -> Self {
         Self { other_voter_ids, has_cache_nodes: !metadata.cache_nodes.is_empty() }
     }
 }
@@ -302,7 +300,7 @@ impl CatalogClock {
     }
 
     /// `request` calls `read_clocks` on the voter.
-    async fn sample_voter<F: Future<Output = Result<ClockReading>>>(
+    pub async fn sample_voter<F: Future<Output = Result<ClockReading>>>(
         &self,
         node_id: NodeId,
         request: impl FnOnce(Option<i64>) -> F,
@@ -337,7 +335,7 @@ impl CatalogClock {
         self.lock_state().electorate = None;
     }
 
-    fn update_electorate(&self, electorate: Electorate) {
+    pub fn update_electorate(&self, electorate: Electorate) {
         let mut state = self.lock_state();
         state.electorate = state.electorate.take().and(Some(electorate));
         state.step_to_quorum();
@@ -357,24 +355,6 @@ impl CatalogClock {
             sleep(if is_short { Duration::from_millis(1) } else { CONFIRMATION_POLL_INTERVAL })
                 .await;
         }
-    }
-}
-
-/// The leader's task that reads the clocks of the other voters.
-pub(crate) async fn sample_voter_clocks(context: Arc<Context>) {
-    let sample_clock = async |(node_id, address): (NodeId, String)| -> Result<()> {
-        let (method, timeout) = (method::READ_CLOCKS, MEMBER_REQUEST_TIMEOUT);
-        let request =
-            |estimate_ms| context.call_member(node_id, &address, method, estimate_ms, timeout);
-        context.catalog_clock.sample_voter(node_id, request).await
-    };
-    loop {
-        let members = context.list_other_members();
-        let member_ids = members.keys().copied().collect();
-        let electorate = Electorate::new(member_ids, &context.replica.state.lock().metadata);
-        context.catalog_clock.update_electorate(electorate);
-        join_all(members.into_iter().map(sample_clock)).await;
-        sleep(VOTER_SAMPLE_INTERVAL).await;
     }
 }
 

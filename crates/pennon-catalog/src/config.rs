@@ -1,6 +1,6 @@
 //! The configuration of a catalog node.
 
-use std::{net::SocketAddr, path::PathBuf};
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use pennon_core::{NodeId, Result, ensure, error};
 use pennon_raft::RaftConfig;
@@ -9,6 +9,7 @@ use pennon_transport::{TlsConfig, check_listener_encryption};
 use serde::{Deserialize, Serialize};
 use tokio::net::lookup_host;
 
+pub(crate) const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_millis(400);
 pub(crate) const DEFAULT_OWNERSHIP_LEASE_MS: u64 = 8000;
 /// A lease must outlast the request to the store that grants it.
 const MIN_OWNERSHIP_LEASE_MS: u64 = 200;

@@ -17,12 +17,10 @@ use crate::{
     clock::CatalogClock,
     config::CatalogConfig,
     contacts::ContactLog,
-    isolation::RelayPlan,
     machine::{Machine, Replica},
-    threads::Threads,
+    relay_plan::RelayPlan,
+    threads::{Threads, run_blocking},
 };
-
-pub(crate) const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// What outlives a period of leadership.
 pub(crate) struct Context {
@@ -34,7 +32,7 @@ pub(crate) struct Context {
     pub file_system: Arc<dyn FileSystem>,
     pub store: Arc<Store>,
     pub bucket: BucketState,
-    pub archive: ArchiveReader,
+    pub archive: Arc<ArchiveReader>,
     pub archived_conflicts: ArchivedConflicts,
     pub copied_declarations: parking_lot::Mutex<CopiedDeclarations>,
     pub replica: Arc<Replica>,
@@ -47,15 +45,14 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    /// Catalog time.
-    pub fn get_unix_time_ms(&self) -> u64 {
+    pub fn get_catalog_time_ms(&self) -> u64 {
         self.catalog_clock.get_time_ms()
     }
 
     /// Converts a catalog time for a comparison with the store's timestamps. Catalog time stays
     /// ahead of the wall clocks for good if a quorum of them has once been ahead.
     pub fn convert_to_store_time_ms(&self, time_ms: u64) -> u64 {
-        time_ms.saturating_sub(self.get_unix_time_ms().saturating_sub((self.clock)()))
+        time_ms.saturating_sub(self.get_catalog_time_ms().saturating_sub((self.clock)()))
     }
 
     pub fn get_cluster_id(&self) -> Result<u64> {
@@ -107,16 +104,13 @@ impl Context {
     }
 
     pub fn new_transaction_id(&self) -> TransactionId {
-        TransactionId::new(self.get_unix_time_ms(), rand::random()).mark_as_issued()
+        TransactionId::new(self.get_catalog_time_ms(), rand::random()).mark_as_issued()
     }
 
-    /// Runs work that is proportional to the number of tables where it delays no request.
     pub async fn run_blocking<T: Send + 'static>(
         &self,
         task: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.file_system.run_blocking(Box::new(move || drop(sender.send(task())))).await;
-        receiver.await.map_err(|_| error!(Unavailable, "a blocking task did not finish"))
+        run_blocking(&*self.file_system, task).await
     }
 }

@@ -26,28 +26,28 @@ use tokio::{
 };
 
 use crate::{
-    archive_lead::{CopiedDeclarations, commit_separator_if_due},
+    archive_backlog::{ArchiveBacklog, CommitSize},
+    archive_lead::CopiedDeclarations,
     archiver::archive_state,
     cleanup::{check_registration, record_registered_tags, run_cleanup},
-    clock::sample_voter_clocks,
+    clock_sampling::sample_voter_clocks,
     command_order::CommandOrder,
     context::Context,
     feed::truncate_sent_histories,
-    history_budget::{ArchiveBacklog, CommitSize, truncate_histories},
-    isolation::watch_for_isolation,
+    history_budget::truncate_histories,
+    incarnation::{needs_recovery, record_earlier_archive},
     leader_handle::LeaderHandle,
-    ownership::{claim_bucket, claim_bucket_for_metadata, needs_ownership_lease},
+    leader_transfer::transfer_leadership_if_needed,
+    ownership::{claim_bucket, claim_bucket_for_metadata},
     placement::NodeMonitor,
     prepared_commit::PreparedCommit,
     queries::{TableView, answer_query, is_small_result},
-    recovery::{
-        incarnation::{needs_recovery, record_earlier_archive},
-        procedure::{recover_forced_log, restore_catalog},
-    },
+    recovery::procedure::{recover_forced_log, restore_catalog},
     renumbering::{renumber_if_due, run_renumbering},
     request_queue::MAX_ENTRY_INTERVAL,
+    separator::commit_separator_if_due,
     sequencer::{Request, Sequencer},
-    state::{COMMAND_SCOPE, CommandContext, Output, Record},
+    state::{COMMAND_SCOPE, CommandContext, Output, Record, needs_ownership_lease},
     threads::Threads,
     upgrade::{check_release, finalize_upgrade},
 };
@@ -85,7 +85,7 @@ impl Leader {
         clock.start_leading(context.list_other_members().into_keys().collect(), &state.metadata);
         let mut tasks = JoinSet::new();
         tasks.spawn(sample_voter_clocks(context.clone()));
-        tasks.spawn(watch_for_isolation(context.clone()));
+        tasks.spawn(transfer_leadership_if_needed(context.clone()));
         let backlog = Arc::<ArchiveBacklog>::default();
         let sequencer_task = queue.run(context.clone(), term, backlog.clone());
         let Threads { raft, sequencer: sequencer_thread, background, .. } = context.threads.clone();
@@ -293,7 +293,7 @@ impl Leader {
             _ => None,
         };
         self.context.catalog_clock.wait_for_confirmation().await;
-        let time_ms = self.context.get_unix_time_ms();
+        let time_ms = self.context.get_catalog_time_ms();
         let now_ms = (self.context.clock)().clamp(time_ms, time_ms + MAX_LEASE_LEAD_MS);
         let mut context = CommandContext {
             now_ms,
@@ -357,7 +357,7 @@ impl Leader {
                 self.context.raft.add_voter(node_id, address).await?
             }
             Command::RemoveVoter { node_id } => self.context.raft.remove_voter(node_id).await?,
-            Command::FinalizeUpgrade => finalize_upgrade(self).await?,
+            Command::FinalizeUpgrade => finalize_upgrade(&self.handle, &self.nodes).await?,
             Command::Archive => {
                 self.handle.confirm_leadership().await?;
                 self.write_archive(true).await?;
@@ -430,7 +430,7 @@ impl Leader {
             let operations: Vec<CommitOperation> = decode_message(&body)?;
             let prepare_commit = |operation| {
                 let state = leader.context.replica.clone_state();
-                let now_ms = leader.context.get_unix_time_ms();
+                let now_ms = leader.context.get_catalog_time_ms();
                 let prepared = PreparedCommit::prepare(&operation, state, now_ms);
                 (operation, prepared)
             };
@@ -479,7 +479,7 @@ impl Leader {
             CommitOperation::Admit(id) => {
                 let Context { config, clock, .. } = &*self.context;
                 let lifetime = Duration::from_secs(config.transaction_lifetime_s);
-                if !needs_admission(id, self.context.get_unix_time_ms(), clock(), lifetime) {
+                if !needs_admission(id, self.context.get_catalog_time_ms(), clock(), lifetime) {
                     return Ok(Vec::new());
                 }
                 self.handle.sequencer.submit_record(Record::AdmitTransaction(id)).await?
@@ -526,8 +526,7 @@ impl Leader {
                     let mut is_advanced = false;
                     for request in Arc::make_mut(&mut requests) {
                         let conflicts = &self.context.archived_conflicts;
-                        is_advanced |=
-                            Box::pin(conflicts.advance_write(&self.context, request)).await?;
+                        is_advanced |= Box::pin(conflicts.advance_write(request)).await?;
                     }
                     if !is_advanced {
                         return Err(error);
@@ -557,7 +556,7 @@ impl Leader {
         match request.intent {
             Intent::Write(_) => {
                 let started_at_ms = request.transaction_id.get_timestamp_ms();
-                let age_ms = self.context.get_unix_time_ms().saturating_sub(started_at_ms);
+                let age_ms = self.context.get_catalog_time_ms().saturating_sub(started_at_ms);
                 Duration::from_millis(age_ms / 2)
             }
             Intent::Compaction(_) => MAX_ENTRY_INTERVAL,
@@ -569,7 +568,7 @@ impl Leader {
     /// refusal is not a rejection.
     fn check_transaction_time(&self, transaction_id: TransactionId) -> Result<()> {
         let lead_ms =
-            transaction_id.get_timestamp_ms().saturating_sub(self.context.get_unix_time_ms());
+            transaction_id.get_timestamp_ms().saturating_sub(self.context.get_catalog_time_ms());
         ensure!(
             lead_ms <= self.context.config.transaction_lifetime_s * 1000,
             Unavailable,

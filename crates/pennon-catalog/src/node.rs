@@ -26,18 +26,19 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     archive::ArchiveReader,
+    archived_conflicts::ArchivedConflicts,
     bucket_guard::guard_bucket,
     bucket_state::BucketState,
     clock::CatalogClock,
     config::CatalogConfig,
     contacts::Link,
     context::Context,
-    isolation::find_successor_as_relay,
+    incarnation::needs_recovery,
     leader::Leader,
+    leader_transfer::find_successor_as_relay,
     machine::{Machine, Replica},
     placement::NodeMonitor,
     queries::load_retained_state,
-    recovery::incarnation::needs_recovery,
     state::MARK_LIFETIME_MS,
     threads::{RequestKinds, Threads},
     upgrade::{check_release, read_member_releases},
@@ -369,7 +370,9 @@ impl CatalogNode {
         );
         let raft = AbortOnDropHandle::new(threads.raft.spawn(start_raft)).await;
         let raft = raft.map_err(|cause| error!(Internal, "cannot start Raft: {cause}"))??;
-        let archive = ArchiveReader::new(store.clone(), Priority::Demand);
+        let archive = Arc::new(ArchiveReader::new(store.clone(), Priority::Demand));
+        let archived_conflicts =
+            ArchivedConflicts::new(replica.clone(), archive.clone(), file_system.clone());
         let context = Arc::new(Context {
             config,
             bucket: BucketState::new(clock.clone()),
@@ -382,7 +385,7 @@ impl CatalogNode {
             replica,
             raft,
             threads,
-            archived_conflicts: Default::default(),
+            archived_conflicts,
             copied_declarations: Default::default(),
             contact_log: Default::default(),
             relay_plan: Default::default(),

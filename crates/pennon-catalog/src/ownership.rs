@@ -8,18 +8,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pennon_core::{ErrorKind, Result, ensure};
-use pennon_proto::catalog::Command;
 use pennon_store::{OWNER_KEY, Priority};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     archive::{decode_untagged_block, encode_untagged_block, format_object_key},
-    config::DEFAULT_OWNERSHIP_LEASE_MS,
+    config::{DEFAULT_OWNERSHIP_LEASE_MS, MEMBER_REQUEST_TIMEOUT},
     contacts::Link,
-    context::{Context, MEMBER_REQUEST_TIMEOUT},
+    context::Context,
+    incarnation::verify_log,
     leader_handle::LeaderHandle,
-    recovery::incarnation::verify_log,
     state::{CatalogState, RecoveryStep},
 };
 
@@ -51,25 +50,6 @@ impl Marker {
     fn get_longest_lease_ms(self) -> u64 {
         self.lease_ms.max(self.previous_lease_ms)
     }
-}
-
-/// A replaced cluster must not acknowledge a change that the restore lacks. Readers, the revocation
-/// of a key and the operation of nodes go on while the store is down.
-pub(crate) fn needs_ownership_lease(command: &Command) -> bool {
-    !matches!(
-        command,
-        Command::AcquireLease { .. }
-            | Command::RenewLease { .. }
-            | Command::ReleaseLease { .. }
-            | Command::RevokeApiKey { .. }
-            | Command::SetDraining { .. }
-            | Command::RemoveCacheNode { .. }
-            | Command::AddVoter { .. }
-            | Command::RemoveVoter { .. }
-            // These two confirm the ownership themselves.
-            | Command::Archive
-            | Command::Restore
-    )
 }
 
 #[derive(Clone, Copy, PartialEq)]

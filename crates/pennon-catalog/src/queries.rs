@@ -99,12 +99,8 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             QueryResult::TableStatus(TableView::new(context, table_id)?.table.get_status())
         }
         Query::Conflicts { table_id, base_version, keys, row_ids } => {
-            let check = context.archived_conflicts.check_conflicts(
-                context,
-                table_id,
-                base_version,
-                (keys, row_ids),
-            );
+            let check =
+                context.archived_conflicts.check_conflicts(table_id, base_version, (keys, row_ids));
             QueryResult::Conflicts(check.await?)
         }
         Query::Backfills { table_id, sent_at_ms } => {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pennon_core::{Intent, RENUMBERING_FRAGMENT_ID, TableId, URGENT_RENUMBERING_FRAGMENT_ID};
 
-use crate::{archive_lead::commit_own_intent, leader_handle::LeaderHandle, state::CatalogState};
+use crate::{leader_handle::LeaderHandle, separator::commit_own_intent, state::CatalogState};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
 

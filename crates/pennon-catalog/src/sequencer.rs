@@ -16,9 +16,9 @@ use pennon_raft::{Proposal, Term};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
+    archive_backlog::ArchiveBacklog,
     archive_lead::ArchiveLead,
     context::Context,
-    history_budget::ArchiveBacklog,
     machine::EntryEncoder,
     prepared_commit::PreparedCommit,
     request_queue::RequestQueue,
@@ -141,7 +141,7 @@ impl Pipeline {
             }
         }
         let floors = state.floors;
-        let now_ms = self.context.get_unix_time_ms().max(floors.clock_ms);
+        let now_ms = self.context.get_catalog_time_ms().max(floors.clock_ms);
         let tick = self.build_tick(&state);
         drop(state);
 
@@ -237,7 +237,7 @@ impl Pipeline {
         if backfills.is_empty() {
             return;
         }
-        let visible_at_ms = self.context.get_unix_time_ms();
+        let visible_at_ms = self.context.get_catalog_time_ms();
         self.add_record(&Record::DateBackfills { backfills, visible_at_ms }, None, None);
         self.propose_open_batch();
         self.is_speculation_void = true;

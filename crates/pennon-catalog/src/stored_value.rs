@@ -5,14 +5,12 @@ use std::{borrow::Cow, sync::Arc};
 use pennon_core::{
     Delta, Result, TableId, encoding::decode_value, error, stored_format::FormatVersion,
 };
-use pennon_legacy::{ValueKind, convert_value};
+pub(crate) use pennon_legacy::ValueKind;
+use pennon_legacy::convert_value;
 use pennon_proto::catalog::VersionInfo;
 use serde::de::DeserializeOwned;
 
-use crate::{
-    archive::{Checkpoint, Trailer},
-    state::{CatalogState, GarbageEntry, Record, Span, TableRecord},
-};
+use crate::state::{CatalogState, GarbageEntry, Record, Span, TableRecord};
 
 /// A frame of a snapshot, or the value of an archive block.
 pub(crate) trait StoredValue: DeserializeOwned {
@@ -30,11 +28,9 @@ macro_rules! implement_stored_value {
 implement_stored_value! {
     SnapshotHead: (CatalogState, usize),
     SnapshotTable: (TableId, Arc<TableRecord>),
-    Checkpoint: Checkpoint,
     Deltas: Vec<Delta>,
     GarbageEntries: Vec<GarbageEntry>,
     Span: Arc<Span>,
-    Trailer: Trailer,
     VersionInfos: Vec<VersionInfo>,
 }
 

@@ -11,7 +11,7 @@ use std::sync::{
 
 use pennon_core::{Result, error};
 use pennon_proto::catalog::method;
-use pennon_raft::{RAFT_METHODS, method::CONFIRM_LEADER};
+use pennon_raft::{FileSystem, RAFT_METHODS, method::CONFIRM_LEADER};
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
 
@@ -111,4 +111,14 @@ impl RequestKinds {
             _ => None,
         }
     }
+}
+
+/// Runs work that is proportional to the number of tables where it delays no request.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    file_system: &dyn FileSystem,
+    task: impl FnOnce() -> T + Send + 'static,
+) -> Result<T> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    file_system.run_blocking(Box::new(move || drop(sender.send(task())))).await;
+    receiver.await.map_err(|_| error!(Unavailable, "a blocking task did not finish"))
 }

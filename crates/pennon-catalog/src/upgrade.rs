@@ -10,7 +10,9 @@ use futures::future::join_all;
 use pennon_core::{NodeId, Result, ensure, stored_format::FormatVersion};
 use pennon_proto::catalog::{Release, method};
 
-use crate::{context::Context, leader::Leader, sequencer::Request};
+use crate::{
+    context::Context, leader_handle::LeaderHandle, placement::NodeMonitor, sequencer::Request,
+};
 
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -38,15 +40,15 @@ pub(crate) fn check_release(release: &Release, cluster_version: FormatVersion) -
 }
 
 /// Raises the cluster version to this release's. Every node must be known to run such a release.
-pub(crate) async fn finalize_upgrade(leader: &Leader) -> Result<()> {
+pub(crate) async fn finalize_upgrade(leader: &LeaderHandle, nodes: &NodeMonitor) -> Result<()> {
     let mut releases = read_member_releases(&leader.context).await;
     let metadata = leader.context.replica.state.lock().metadata.clone();
     releases.extend(metadata.cache_nodes.keys().map(|node_id| {
         let is_reachable = !metadata.unreachable_nodes.contains(node_id);
-        (*node_id, leader.nodes.find_release(*node_id).filter(|_| is_reachable))
+        (*node_id, nodes.find_release(*node_id).filter(|_| is_reachable))
     }));
     check_releases(&releases)?;
-    leader.handle.sequencer.submit_request(Request::FinalizeUpgrade, Duration::ZERO).await.map(drop)
+    leader.sequencer.submit_request(Request::FinalizeUpgrade, Duration::ZERO).await.map(drop)
 }
 
 fn check_releases(releases: &BTreeMap<NodeId, Option<Release>>) -> Result<()> {

@@ -70,10 +70,10 @@ pub struct Change {
     /// order, then the keys that the commit deletes, present or absent. Empty for a compaction.
     pub written_keys: WrittenKeys,
     /// Whether the commit changes the schema and brings values that the parent does not show: it
-    /// adds a computed column, casts one, or restores or overwrites the table with other columns.
+    /// adds a computed column, casts one, or rolls back or overwrites the table with other columns.
     pub is_backfill: bool,
-    /// Whether the commit restores a version from before a renumbering, with its indexes.
-    pub restores_old_numbering: bool,
+    /// Whether the commit rolls back to a version from before a renumbering, with its indexes.
+    pub reverts_renumbering: bool,
     /// Those of a Lance transaction that the leader rebased.
     pub transaction_properties: BTreeMap<String, String>,
     /// The size of the manifest that a Lance client committed, by which it goes on reading that version.

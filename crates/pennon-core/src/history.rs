@@ -16,7 +16,7 @@ pub use self::{
     parts::{HistoryAssembler, HistoryPart, MAX_HISTORY_PART_BYTES},
 };
 use crate::{
-    Conflict, DeletionRestores, Delta, Error, KeyList, Result, RowId, TableState, Version,
+    Conflict, DeletionRollbacks, Delta, Error, KeyList, Result, RowId, TableState, Version,
     delta_log::{DeltaLog, Entry},
     ensure, format_key,
     write_filter::{WriteSignature, hash_members},
@@ -48,7 +48,7 @@ pub struct TableHistory {
     /// How many consecutive versions up to `oldest` are known to be compactions.
     truncated_compaction_count: u64,
     /// They outlast their deltas, so that a search for a deletion file need not read the archive.
-    deletion_restores: DeletionRestores,
+    deletion_rollbacks: DeletionRollbacks,
 }
 
 /// A commit with [`crate::Change::is_backfill`].
@@ -64,7 +64,7 @@ impl TableHistory {
     pub fn new(state: TableState) -> Self {
         Self {
             conflict_floor: state.version,
-            deletion_restores: DeletionRestores { floor: state.version, versions: Vec::new() },
+            deletion_rollbacks: DeletionRollbacks { floor: state.version, versions: Vec::new() },
             deltas: DeltaLog::new(state.version),
             oldest: state.clone(),
             head: state,
@@ -77,10 +77,10 @@ impl TableHistory {
 
     /// Fails, and changes nothing, as [`TableState::apply_delta`] does.
     pub fn apply_delta(&mut self, delta: Arc<Delta>) -> Result<()> {
-        let is_restore = DeletionRestores::is_restore(&self.head, &delta);
+        let is_rollback = DeletionRollbacks::is_rollback(&self.head, &delta);
         self.head.apply_delta(&delta)?;
-        if is_restore {
-            self.deletion_restores.record_restore(delta.version);
+        if is_rollback {
+            self.deletion_rollbacks.record_rollback(delta.version);
         }
         if delta.version.0.is_multiple_of(CHECKPOINT_INTERVAL) && self.is_checkpoint_due() {
             self.checkpoints.push_back(Arc::new(self.head.clone()));
@@ -110,8 +110,8 @@ impl TableHistory {
         self.deltas.size_bytes
     }
 
-    pub fn get_deletion_restores(&self) -> &DeletionRestores {
-        &self.deletion_restores
+    pub fn get_deletion_rollbacks(&self) -> &DeletionRollbacks {
+        &self.deletion_rollbacks
     }
 
     pub fn get_head(&self) -> &TableState {
@@ -442,7 +442,7 @@ struct StoredHistory<S, D> {
     deltas: D,
     last_backfill: Option<Backfill>,
     truncated_compaction_count: u64,
-    deletion_restores: Option<DeletionRestores>,
+    deletion_rollbacks: Option<DeletionRollbacks>,
 }
 
 impl Serialize for TableHistory {
@@ -453,7 +453,7 @@ impl Serialize for TableHistory {
             deltas: self.list_serializable_deltas(Version(0)),
             last_backfill: self.last_backfill,
             truncated_compaction_count: self.truncated_compaction_count,
-            deletion_restores: Some(self.deletion_restores.clone()),
+            deletion_rollbacks: Some(self.deletion_rollbacks.clone()),
         };
         history.serialize(serializer)
     }
@@ -467,7 +467,7 @@ impl<'de> Deserialize<'de> for TableHistory {
             deltas,
             last_backfill,
             truncated_compaction_count,
-            deletion_restores,
+            deletion_rollbacks,
         } = StoredHistory::<TableState, Vec<Arc<Delta>>>::deserialize(deserializer)?;
         let mut history =
             Self { conflict_floor, last_backfill, truncated_compaction_count, ..Self::new(oldest) };
@@ -475,8 +475,8 @@ impl<'de> Deserialize<'de> for TableHistory {
             history.apply_delta(delta).map_err(serde::de::Error::custom)?;
         }
         history.last_backfill = last_backfill.or(history.last_backfill);
-        if let Some(deletion_restores) = deletion_restores {
-            history.deletion_restores = deletion_restores;
+        if let Some(deletion_rollbacks) = deletion_rollbacks {
+            history.deletion_rollbacks = deletion_rollbacks;
         }
         Ok(history)
     }

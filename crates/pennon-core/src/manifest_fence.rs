@@ -96,7 +96,7 @@ pub fn decode_manifest<T: Message + Default>(file: &[u8]) -> Option<T> {
     T::decode(split_manifest(file)?.1).ok()
 }
 
-/// Whether Pennon wrote `file`. Lance's restore copies the writer of an old manifest, but names a
+/// Whether Pennon wrote `file`. Lance's rollback copies the writer of an old manifest, but names a
 /// transaction file.
 pub fn is_generated_manifest(file: &[u8]) -> bool {
     decode_manifest::<ManifestOrigin>(file).is_some_and(|origin| {

@@ -52,7 +52,7 @@ pub struct Numbering {
 
 impl TableState {
     /// Whether an index could hold an address that has been recycled: in a table that was
-    /// registered, restored from before a renumbering, or stored in format version 2.
+    /// registered, rolled back to before a renumbering, or stored in format version 2.
     pub fn has_unknown_numbering(&self) -> bool {
         self.numbering.first_version.is_none()
             && self.next_fragment_id >= FIRST_RECYCLED_FRAGMENT_ID
@@ -73,7 +73,7 @@ impl TableState {
 
     /// Call it before `change` is applied.
     pub(crate) fn update_numbering(&mut self, change: &Change) {
-        if change.restores_old_numbering {
+        if change.reverts_renumbering {
             Arc::make_mut(&mut self.numbering).first_version = None;
         } else if self.next_fragment_id < FIRST_RECYCLED_FRAGMENT_ID
             && change.next_fragment_id >= FIRST_RECYCLED_FRAGMENT_ID

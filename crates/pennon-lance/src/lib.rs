@@ -1,8 +1,8 @@
 //! Lance manifests to and from deltas, and Lance file I/O. This is the only crate that imports
 //! Lance, and its API has no Lance type except the Namespace REST models.
 
-mod barrier;
 mod column_groups;
+mod conflict_commit;
 mod definition;
 mod dictionaries;
 mod encode;
@@ -45,8 +45,8 @@ mod value_limit;
 mod vector_index;
 mod zstd_values;
 
-pub use barrier::{BarrierScope, UncheckedEdit, build_barrier_commit};
 pub use column_groups::{ColumnGroups, group_columns};
+pub use conflict_commit::{ConflictScope, UncheckedEdit, build_conflict_commit};
 pub use definition::{TableSchema, build_definition};
 pub use dictionaries::DictionaryBudget;
 pub use encode::{FileEncoder, encode_file};

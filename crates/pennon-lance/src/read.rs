@@ -24,7 +24,7 @@ use crate::{
     source::{FragmentStore, MAX_BLOCK_BYTES, MIN_BLOCK_BYTES, has_exceeded_capacity},
     split_lists::{merge_file_batches, split_projection},
     stored_dictionary::StoredDictionary,
-    stored_types::{convert_from_stored_types, restore_nullability},
+    stored_types::{apply_nullability, convert_from_stored_types},
     value_limit::MIN_CHECKED_FILE_BYTES,
     zstd_values::find_value_buffer,
 };
@@ -312,8 +312,7 @@ async fn read_selection<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>
         (arrays, row_count)
     };
     let build_column = |(field, array): (&FieldRef, ArrayRef)| {
-        let array =
-            restore_nullability(array.to_data(), field.data_type()).map_or(array, make_array);
+        let array = apply_nullability(array.to_data(), field.data_type()).map_or(array, make_array);
         let field = Field::clone(field).with_nullable(field.is_nullable() || array.is_nullable());
         (field.with_data_type(array.data_type().clone()), array)
     };

@@ -127,13 +127,12 @@ pub(crate) fn get_child_fields(data_type: &DataType) -> &[FieldRef] {
 }
 
 /// Gives `data` a type that differs from its own in nullability. `None` if the values do not fit.
-pub(crate) fn restore_nullability(data: ArrayData, data_type: &DataType) -> Option<ArrayData> {
+pub(crate) fn apply_nullability(data: ArrayData, data_type: &DataType) -> Option<ArrayData> {
     if data.data_type() == data_type {
         return Some(data);
     }
     let children = get_child_fields(data_type).iter().zip(data.child_data());
-    let children =
-        children.map(|(field, data)| restore_nullability(data.clone(), field.data_type()));
+    let children = children.map(|(field, data)| apply_nullability(data.clone(), field.data_type()));
     let children = children.collect::<Option<_>>()?;
     data.into_builder().data_type(data_type.clone()).child_data(children).build().ok()
 }

@@ -3,7 +3,7 @@
 use crate::prelude::*;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct ForgottenIds(#[serde(serialize_with = "serialize_packed")] Vec<Range<u64>>);
+pub(crate) struct ExpiredIds(#[serde(serialize_with = "serialize_packed")] Vec<Range<u64>>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FormerHead {
@@ -60,7 +60,7 @@ pub(crate) struct CatalogState {
     #[serde(deserialize_with = "since::<4, _, _>")]
     default_retention_s: Option<u64>,
     #[serde(deserialize_with = "since::<5, _, _>")]
-    forgotten_ids: ForgottenIds,
+    expired_ids: ExpiredIds,
 }
 
 #[derive(Default, Serialize, Deserialize)]

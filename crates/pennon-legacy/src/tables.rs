@@ -33,7 +33,7 @@ pub(crate) struct Change {
     #[serde(deserialize_with = "since::<3, _, _>")]
     is_backfill: bool,
     #[serde(deserialize_with = "since::<3, _, _>")]
-    restores_old_numbering: bool,
+    reverts_renumbering: bool,
     #[serde(deserialize_with = "since::<4, _, _>")]
     transaction_properties: BTreeMap<String, String>,
     #[serde(deserialize_with = "since::<4, _, _>")]
@@ -118,7 +118,7 @@ pub(crate) struct Numbering {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct DeletionRestores {
+pub(crate) struct DeletionRollbacks {
     floor: Version,
     versions: Vec<Version>,
 }
@@ -179,5 +179,5 @@ pub(crate) struct TableHistory {
     #[serde(deserialize_with = "since::<3, _, _>")]
     truncated_compaction_count: u64,
     #[serde(deserialize_with = "since::<4, _, _>")]
-    deletion_restores: Option<DeletionRestores>,
+    deletion_rollbacks: Option<DeletionRollbacks>,
 }

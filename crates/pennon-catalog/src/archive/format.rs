@@ -14,12 +14,20 @@ use crate::state::{
     ArchiveUpdate, DeregisteredTable, DroppedTable, FormerHeads, Retention, TableArchive,
     TableUpdate, TagFiles,
 };
-use crate::stored_value::{StoredValue, decode_stored_value};
+use crate::stored_value::{StoredValue, ValueKind, decode_stored_value};
 
 pub(crate) const ARCHIVE_PREFIX: &str = "_pennon/archive/";
 pub(crate) const FOOTER_BYTES: u64 = 8;
 const MAGIC: [u8; 4] = *b"PNAR";
 const HEADER_BYTES: usize = 13;
+
+impl StoredValue for super::Checkpoint {
+    const KIND: ValueKind = ValueKind::Checkpoint;
+}
+
+impl StoredValue for Trailer {
+    const KIND: ValueKind = ValueKind::Trailer;
+}
 
 /// The log that wrote an object.
 #[derive(Clone, Copy, Serialize, Deserialize)]

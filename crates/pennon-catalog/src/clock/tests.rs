@@ -1,8 +1,12 @@
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::{AtomicI64, Ordering::Relaxed},
+};
 
 use pennon_core::CacheNodeInfo;
 
 use super::*;
+use crate::clock_sampling::VOTER_SAMPLE_INTERVAL;
 
 const START_MS: i64 = 1_800_000_000_000;
 const DAY_MS: i64 = 86_400_000;

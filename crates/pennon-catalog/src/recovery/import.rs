@@ -59,7 +59,8 @@ impl RestorePlan {
         let live_tables = catalog.metadata.tables.values().filter(|info| !info.name.is_staged());
         let dropped_tables =
             catalog.dropped_tables.iter().map(|dropped| (&dropped.info, Some(dropped)));
-        let (mut imports, now_ms) = (Vec::new(), context.get_unix_time_ms().max(catalog.clock_ms));
+        let (mut imports, now_ms) =
+            (Vec::new(), context.get_catalog_time_ms().max(catalog.clock_ms));
         for (info, dropped_table) in live_tables.map(|info| (info, None)).chain(dropped_tables) {
             let archive =
                 catalog.tables.get(&info.id).filter(|archive| archive.open_span.is_some());
@@ -149,7 +150,7 @@ async fn choose_transaction_floor(leader: &LeaderHandle, catalog: &ArchivedCatal
     // Catalog time must not go back either: the retentions hold times up to the archive's.
     let min_floor_ms =
         catalog.clock_ms.saturating_sub(CLIENT_CLOCK_MARGIN_MS).max(catalog.max_transaction_ms + 1);
-    if min_floor_ms > context.get_unix_time_ms() + lifetime_ms {
+    if min_floor_ms > context.get_catalog_time_ms() + lifetime_ms {
         let clock_ms = catalog.clock_ms.max(min_floor_ms - lifetime_ms);
         tracing::warn!(clock_ms, "catalog time steps forward to that of the archive");
         leader.submit_recovery_step(RecoveryStep::AdvanceClock { clock_ms }).await?;
@@ -157,7 +158,7 @@ async fn choose_transaction_floor(leader: &LeaderHandle, catalog: &ArchivedCatal
         // The cache nodes learn the time from their next heartbeats.
         tokio::time::sleep(Duration::from_millis(CLIENT_CLOCK_MARGIN_MS)).await;
     }
-    let floor_ms = context.get_unix_time_ms().saturating_sub(CLIENT_CLOCK_MARGIN_MS);
+    let floor_ms = context.get_catalog_time_ms().saturating_sub(CLIENT_CLOCK_MARGIN_MS);
     tokio::time::sleep(Duration::from_millis(min_floor_ms.saturating_sub(floor_ms))).await;
     Ok(floor_ms.max(min_floor_ms))
 }

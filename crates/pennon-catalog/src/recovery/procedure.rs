@@ -11,14 +11,12 @@ use pennon_core::{
 };
 use pennon_store::Priority;
 
-use super::{
-    import::RestorePlan,
-    incarnation::{find_missed_object_id, record_earlier_archive, take_incarnation},
-};
+use super::import::RestorePlan;
 use crate::{
     archive::{ARCHIVE_PREFIX, decode_untagged_block, find_newest_object_id},
     archiver::archive_state,
     context::Context,
+    incarnation::{find_missed_object_id, record_earlier_archive, take_incarnation},
     leader_handle::LeaderHandle,
     ownership::{Owner, read_owner, take_over_bucket},
     state::{CatalogState, RecoveryStep},
@@ -110,7 +108,7 @@ async fn reconcile_forced_log(leader: &LeaderHandle) -> Result<()> {
     let context = &leader.context;
     let (epoch, state) = (context.raft.get_recovery_epoch(), context.replica.clone_state());
     let finish_epoch = |epoch, skips_ids: bool, may_lack_names| {
-        let owner_time_ms = skips_ids.then(|| context.get_unix_time_ms());
+        let owner_time_ms = skips_ids.then(|| context.get_catalog_time_ms());
         let step = RecoveryStep::FinishEpoch { epoch, owner_time_ms, may_lack_names };
         leader.submit_recovery_step(step)
     };

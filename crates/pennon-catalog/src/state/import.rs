@@ -10,9 +10,27 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CatalogState, DeregisteredTable, DroppedTable, FormerHeads, Pin, RemovedTable, Retention,
-    TableArchive, TableOrigin, TableRecord, TagFiles, forgotten_ids::ForgottenIds,
+    TableArchive, TableOrigin, TableRecord, TagFiles, expired_ids::ExpiredIds,
 };
-use crate::ownership::needs_ownership_lease;
+
+/// A replaced cluster must not acknowledge a change that the restore lacks. Readers, the revocation
+/// of a key and the operation of nodes go on while the store is down.
+pub(crate) fn needs_ownership_lease(command: &Command) -> bool {
+    !matches!(
+        command,
+        Command::AcquireLease { .. }
+            | Command::RenewLease { .. }
+            | Command::ReleaseLease { .. }
+            | Command::RevokeApiKey { .. }
+            | Command::SetDraining { .. }
+            | Command::RemoveCacheNode { .. }
+            | Command::AddVoter { .. }
+            | Command::RemoveVoter { .. }
+            // These two confirm the ownership themselves.
+            | Command::Archive
+            | Command::Restore
+    )
+}
 
 /// A table from the archive of an earlier cluster. It gets a new id.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -162,7 +180,7 @@ impl CatalogState {
             return;
         }
         self.floors.transaction_ms = self.floors.transaction_ms.max(import.transaction_floor_ms);
-        self.forgotten_ids = ForgottenIds::from_floor(self.floors.transaction_ms);
+        self.expired_ids = ExpiredIds::from_floor(self.floors.transaction_ms);
         if self.log_format_version >= FormatVersion::V5 {
             // A renewed id would stay current, although the outcome of its archived commit is unknown.
             self.renewal_times_ms.clear();

@@ -301,8 +301,8 @@ mod tests {
 
     #[test]
     fn new_file_is_refused_two_epochs_after_its_translation() {
-        /// A Lance transaction that restores version 1.
-        const RESTORE: &[u8] = &[0xd2, 0x06, 0x02, 0x08, 0x01];
+        /// A Lance transaction that rolls back to version 1.
+        const ROLLBACK: &[u8] = &[0xd2, 0x06, 0x02, 0x08, 0x01];
         let (mut state, table_id) = create_state();
         let files = ["a.lance", "b.lance"].map(|name| translate_name(&state, table_id, name));
         let commit = |state: &mut CatalogState, index: usize, transaction| {
@@ -316,7 +316,7 @@ mod tests {
 
         commit(&mut state, 0, &[]).expect("the head has the file");
         assert_eq!(commit(&mut state, 1, &[]).unwrap_err().kind, ErrorKind::Expired);
-        commit(&mut state, 1, RESTORE).expect("a restored file keeps its id");
+        commit(&mut state, 1, ROLLBACK).expect("a rolled-back file keeps its id");
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use pennon_core::stored_format::FormatVersion;
 
-use super::{CatalogState, forgotten_ids::ForgottenIds};
+use super::{CatalogState, expired_ids::ExpiredIds};
 
 impl CatalogState {
     /// Precedes the records of each log entry.
@@ -39,7 +39,7 @@ impl CatalogState {
         }
         if previous_version < FormatVersion::V5 && !self.is_replaying_version_4() {
             self.migrate_registered_tags(previous_version);
-            self.forgotten_ids = ForgottenIds::from_floor(self.floors.transaction_ms);
+            self.expired_ids = ExpiredIds::from_floor(self.floors.transaction_ms);
             // The next archive object then holds the tag files.
             self.archive.needs_directory = true;
             self.migrate_name_epochs();

@@ -11,8 +11,8 @@ mod commits;
 mod default_retention;
 mod deleted_names;
 mod deletion_marks;
+mod expired_ids;
 mod exports;
-mod forgotten_ids;
 mod former_heads;
 mod garbage;
 mod import;
@@ -58,7 +58,7 @@ pub(crate) use self::{
     deletion_marks::MARK_LIFETIME_MS,
     former_heads::FormerHeads,
     garbage::{Deferral, GarbageBatch, GarbageEntry, Verdict},
-    import::{MetadataImport, RestoreStatus, TableImport},
+    import::{MetadataImport, RestoreStatus, TableImport, needs_ownership_lease},
     initial_placement::get_primary_rank,
     marking::TableVerdicts,
     outcomes::COMMAND_SCOPE,
@@ -198,7 +198,7 @@ pub(crate) struct CatalogState {
     /// As `tick_cursor`, among the removed tables.
     removed_tick_cursor: TableId,
     pub default_retention_s: Option<u64>,
-    forgotten_ids: forgotten_ids::ForgottenIds,
+    expired_ids: expired_ids::ExpiredIds,
     #[serde(skip)]
     locations: locations::LocationIndex,
     #[serde(skip)]

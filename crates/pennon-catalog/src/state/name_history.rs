@@ -125,7 +125,7 @@ impl CatalogState {
     /// may have, can lack any trace of a reuse.
     pub(super) fn distrust_earlier_names(&mut self) {
         // Only the upgrade to format 5 has forgotten the ids from time 0 on.
-        let is_complete = !self.forgotten_ids.may_contain(TransactionId::new(0, 0))
+        let is_complete = !self.expired_ids.may_contain(TransactionId::new(0, 0))
             && matches!(self.restore_status, RestoreStatus::NotStarted);
         let mut former_heads = FormerHeads::default();
         if is_complete {

@@ -91,7 +91,7 @@ impl CatalogState {
     /// Makes an id that may be below the floor current for one lifetime, unless it may have been
     /// forgotten. Its expiry counts as that, so no id is admitted twice.
     pub(super) fn admit_transaction(&mut self, id: TransactionId) -> Result<()> {
-        if self.forgotten_ids.may_contain(id)
+        if self.expired_ids.may_contain(id)
             || self.renewal_times_ms.contains_key(&id)
             || self.has_outcome(id)
         {
@@ -128,7 +128,7 @@ impl CatalogState {
         for (transaction_id, renewed_at_ms) in &self.renewal_times_ms.clone() {
             if *renewed_at_ms < floor_ms {
                 self.renewal_times_ms.remove(transaction_id);
-                self.forgotten_ids.record_id(*transaction_id);
+                self.expired_ids.record_id(*transaction_id);
             }
         }
         let old_keys = self.outcomes.0.keys().take_while(|key| key.0.get_timestamp_ms() < floor_ms);
@@ -136,7 +136,7 @@ impl CatalogState {
             old_keys.filter(|key| !self.is_transaction_current(key.0)).copied().collect();
         for key in expired_keys {
             self.outcomes.0.remove(&key);
-            self.forgotten_ids.record_id(key.0);
+            self.expired_ids.record_id(key.0);
         }
     }
 

@@ -75,8 +75,8 @@ impl PackedHistory {
         history.oldest.definition = self.definition.clone();
         history.head.definition = self.definition.clone();
         // These already cover the deltas that the history had when it was packed.
-        let (backfill, restores) = (history.last_backfill, history.deletion_restores.clone());
-        let recorded_version = restores.versions.last().copied();
+        let (backfill, rollbacks) = (history.last_backfill, history.deletion_rollbacks.clone());
+        let recorded_version = rollbacks.versions.last().copied();
         while !bytes.is_empty() {
             let delta: Delta;
             (delta, bytes) = take_value(bytes).map_err(convert_error)?;
@@ -86,7 +86,7 @@ impl PackedHistory {
                 history.last_backfill = backfill;
             }
             if Some(version) <= recorded_version {
-                history.deletion_restores = restores.clone();
+                history.deletion_rollbacks = rollbacks.clone();
             }
         }
         Ok(history)

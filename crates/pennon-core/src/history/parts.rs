@@ -40,9 +40,9 @@ impl TableHistory {
 
     /// As `self` in what outlasts the deltas, with `state` as its only version.
     pub(super) fn replace_versions(&self, state: TableState) -> Self {
-        let (last_backfill, deletion_restores) =
-            (self.last_backfill, self.deletion_restores.clone());
-        Self { last_backfill, deletion_restores, ..Self::new(state) }
+        let (last_backfill, deletion_rollbacks) =
+            (self.last_backfill, self.deletion_rollbacks.clone());
+        Self { last_backfill, deletion_rollbacks, ..Self::new(state) }
     }
 
     /// The head alone. It takes constant time.
@@ -110,7 +110,7 @@ impl HistoryAssembler {
                     conflict_floor: last.conflict_floor,
                     truncated_compaction_count: last.truncated_compaction_count,
                     last_backfill: last.last_backfill,
-                    deletion_restores: last.deletion_restores,
+                    deletion_rollbacks: last.deletion_rollbacks,
                     ..history
                 })));
             }

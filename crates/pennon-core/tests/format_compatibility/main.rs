@@ -19,7 +19,7 @@ const UNTAGGED_TYPES: &[&str] = &[
     "pennon-core::RunStart",
     "pennon-index::KeyDirectory",
     "pennon-raft::Checkpoint",
-    "pennon-server::Abridgement",
+    "pennon-server::TruncatedListing",
     "pennon-server::Cursor",
     "pennon-server::GatewayCredentials",
     "pennon-server::HandleOrigin",

@@ -16,7 +16,7 @@ use crate::definition::decode_definition;
 /// every write in flight, but its catalog record stays small.
 pub(super) const MAX_ROW_LEVEL_ROW_COUNT: u64 = 100_000;
 
-/// The change from `parent` to `state`, by whole fragments. Restored deletions keep their `version`,
+/// The change from `parent` to `state`, by whole fragments. Rolled-back deletions keep their `version`,
 /// because the client keeps reading through its own manifest, which names their file by it.
 pub(super) fn compute_change(parent: &TableState, state: &TableState) -> Change {
     let is_changed = |new: &&FragmentState| {

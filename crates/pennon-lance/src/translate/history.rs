@@ -55,7 +55,7 @@ impl HistoryTranslator {
     }
 
     /// If `head_file` lacks stable row ids and can get them, every version from `first_version` on
-    /// gets them. Lance refuses to restore one without them in a table that has them.
+    /// gets them. Lance refuses to roll back to one without them in a table that has them.
     pub fn assign_row_ids_as_for(&mut self, head_file: &Bytes, first_version: Version) {
         self.first_stable_version = ParsedManifest::parse(head_file)
             .is_ok_and(|mut head| assign_row_ids(&mut head.message, &head.indices))

@@ -65,7 +65,7 @@ pub trait TableSource: FileSource {
     async fn read_object(&self, path: &str) -> Result<Bytes>;
     /// The store must confirm that the object exists: a cache may hold one that cleanup has deleted.
     async fn get_object_size(&self, path: &str) -> Result<u64>;
-    /// The state of a version that a commit restores or has read. Its files must stay until the commit ends.
+    /// The state of a version that a commit rolls back to or has read. Its files must stay until the commit ends.
     async fn retain_table_state(&self, version: Version) -> Result<TableState>;
     /// Called before an allocation that grows with the commit, and lasts as long as this source.
     async fn reserve_memory(&self, size_bytes: u64) -> Result<()>;
@@ -178,7 +178,7 @@ pub async fn translate_manifest(
     let base = match permissions.base {
         Base::Parent => parent.clone(),
         Base::Empty => TableState::new_uncommitted(parent.table_id),
-        Base::Restored(version) => source.retain_table_state(version).await?,
+        Base::Rollback(version) => source.retain_table_state(version).await?,
     };
     let mut needs_reload = match permissions.base {
         Base::Empty => manifest.keep_primary_key(parent, false)? && manifest.can_writer_reload(),
@@ -247,13 +247,13 @@ pub async fn translate_manifest(
     let mut change = compute_change(parent, &state);
     change.is_backfill = is_backfill(parent, &state)?;
     change.staged_manifest_bytes = manifest_file.len() as u32;
-    let is_restore = matches!(permissions.base, Base::Restored(_));
-    if is_restore {
-        change.restores_old_numbering = parent.is_renumbered_after(base.version);
+    let is_rollback = matches!(permissions.base, Base::Rollback(_));
+    if is_rollback {
+        change.reverts_renumbering = parent.is_renumbered_after(base.version);
     } else {
         check_index_numbering(parent, &state.indices)?;
     }
-    if state.definition.has_stable_row_ids && !is_restore {
+    if state.definition.has_stable_row_ids && !is_rollback {
         check_row_ids(parent, &state, &change)?;
     }
     let mut deleted_rows = match permissions.base {
@@ -261,7 +261,7 @@ pub async fn translate_manifest(
         _ => None,
     };
     // Every other version was checked when it was committed.
-    if is_restore && base.transaction_id == build_registered_transaction_id(base.version) {
+    if is_rollback && base.transaction_id == build_registered_transaction_id(base.version) {
         let check = async {
             check_registered_files(parent, &state, source.as_ref()).await?;
             check_unique_keys(&state, source.clone()).await
@@ -270,7 +270,7 @@ pub async fn translate_manifest(
         check.await.map_err(|cause| cause.add_context(name_version()))?;
     }
     let mut written = keys::WrittenKeys::default();
-    if !is_restore {
+    if !is_rollback {
         let is_row_level = deleted_rows.is_some();
         written = keys::read_written_keys(&base, &state, &schema, &source, is_row_level).await?;
     }

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     LimitedSource, TableSchema, ValueLimit, definition::decode_definition, error::Context,
     file_schema::read_file_descriptor, flags::parse_file_version, fragment::decode_file_message,
-    read_fragment_prefix, stored_types::restore_nullability,
+    read_fragment_prefix, stored_types::apply_nullability,
 };
 
 pub(super) const READ_BYTES: usize = 4 << 20;
@@ -199,7 +199,7 @@ async fn check_column(
         let values = batch.column(0);
         ensure!(
             (field.is_nullable() || values.logical_null_count() == 0)
-                && restore_nullability(values.to_data(), field.data_type()).is_some(),
+                && apply_nullability(values.to_data(), field.data_type()).is_some(),
             InvalidInput,
             "a data file has a null in a non-nullable field of column {name:?}"
         );

@@ -34,7 +34,7 @@ pub(super) enum Base {
     #[default]
     Parent,
     Empty,
-    Restored(Version),
+    Rollback(Version),
 }
 
 #[derive(Default)]
@@ -170,7 +170,7 @@ impl Permissions {
                 "UpdateConfig"
             }
             Operation::Restore(restore) => {
-                self.base = Base::Restored(Version(restore.version));
+                self.base = Base::Rollback(Version(restore.version));
                 "Restore"
             }
             Operation::ReserveFragments(_) => "ReserveFragments",
@@ -521,7 +521,7 @@ pub fn check_overwrite_read_version(intent: &Intent) -> Result<()> {
 }
 
 /// Refuses a DataReplacement whose client may not have seen a version below `end_version`. It conflicts
-/// with every upsert of its fragments, of which an abridged listing shows at most the newest.
+/// with every upsert of its fragments, of which a truncated listing shows at most the newest.
 pub async fn check_data_replacement(
     intent: &Intent,
     end_version: Version,

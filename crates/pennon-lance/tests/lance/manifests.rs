@@ -289,7 +289,7 @@ fn names_parse_back_and_other_names_do_not() {
 }
 
 #[tokio::test]
-async fn data_replacement_after_abridged_listing_is_refused_only_if_its_fragment_lost_rows() {
+async fn data_replacement_after_truncated_listing_is_refused_only_if_its_fragment_lost_rows() {
     let head = TestTable::build().await.history.get_head().clone();
     // Fragment 0 last lost rows in version 4, fragment 1 never has, and fragment 9 does not exist.
     for (fragment_id, read_version, end_version, is_refused) in [
@@ -316,7 +316,7 @@ async fn data_replacement_after_abridged_listing_is_refused_only_if_its_fragment
         assert_eq!(
             result.err().map(|error| error.kind),
             is_refused.then_some(ErrorKind::InvalidInput),
-            "fragment {fragment_id}, read at {read_version}, abridged below {end_version}"
+            "fragment {fragment_id}, read at {read_version}, truncated below {end_version}"
         );
     }
 }

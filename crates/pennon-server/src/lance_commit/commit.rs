@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     Handle, LanceCommitter,
-    barrier::check_passed_gaps,
+    conflict_commit::check_passed_gaps,
     handle::CommitOutcome,
     peer::{PeerRequest, send_request},
     repeats::{check_repeat, derive_transaction_id},
@@ -75,7 +75,7 @@ pub async fn stage_manifest(
             check_overwrite_read_version(&commit.intent)?;
         }
         let parent = load_table_state(committer, table_id, parent_version);
-        let end_version = handle.get_abridgement_end_version(parent_version);
+        let end_version = handle.get_truncation_end_version(parent_version);
         check_data_replacement(&commit.intent, end_version, parent).await?;
         Ok::<_, Error>(commit)
     };

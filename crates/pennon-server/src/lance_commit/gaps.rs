@@ -9,12 +9,12 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use pennon_core::{Result, TableState, Version, ensure};
-use pennon_lance::BarrierScope;
+use pennon_lance::ConflictScope;
 use pennon_proto::catalog::VersionInfo;
 use serde::{Deserialize, Serialize};
 
 const MAX_LISTING_COUNT: usize = 256;
-const MAX_BARRIER_COUNT: usize = 16;
+const MAX_CONFLICT_COMMIT_COUNT: usize = 16;
 
 /// A listing that has had no gap so far. It travels in the continuation token.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -57,7 +57,7 @@ pub fn check_recovery_gap(
     Ok(())
 }
 
-/// The listings of one handle that have passed a gap, and the barriers that stopped its edits.
+/// The listings of one handle that have passed a gap, and the conflict commits that stopped its edits.
 #[derive(Default)]
 pub(super) struct PassedGaps {
     /// Whether the record began before the handle's first request. Otherwise it may follow a restart,
@@ -67,7 +67,7 @@ pub(super) struct PassedGaps {
     /// The newest version of each.
     head_versions: BTreeSet<Version>,
     /// Newest first.
-    barriers: VecDeque<(BarrierScope, Version)>,
+    conflict_commits: VecDeque<(ConflictScope, Version)>,
 }
 
 impl PassedGaps {
@@ -104,14 +104,20 @@ impl PassedGaps {
             || self.head_versions.contains(&parent_version)
     }
 
-    pub fn record_barrier(&mut self, scope: BarrierScope, version: Version) {
-        self.barriers.truncate(MAX_BARRIER_COUNT - 1);
-        self.barriers.push_front((scope, version));
+    pub fn record_conflict_commit(&mut self, scope: ConflictScope, version: Version) {
+        self.conflict_commits.truncate(MAX_CONFLICT_COMMIT_COUNT - 1);
+        self.conflict_commits.push_front((scope, version));
     }
 
-    /// The version of the latest barrier of `scope` that is not after `parent_version`.
-    pub fn find_barrier(&self, scope: BarrierScope, parent_version: Version) -> Option<Version> {
-        let mut barriers = self.barriers.iter().copied();
-        barriers.find(|it| it.0 == scope && it.1 <= parent_version).map(|(_, version)| version)
+    /// The version of the latest conflict commit of `scope` that is not after `parent_version`.
+    pub fn find_conflict_commit(
+        &self,
+        scope: ConflictScope,
+        parent_version: Version,
+    ) -> Option<Version> {
+        let mut conflict_commits = self.conflict_commits.iter().copied();
+        conflict_commits
+            .find(|it| it.0 == scope && it.1 <= parent_version)
+            .map(|(_, version)| version)
     }
 }

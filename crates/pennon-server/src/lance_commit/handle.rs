@@ -22,15 +22,15 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{
-    Abridgement, LanceCommitter, RunningBuild,
-    abridgement::{
-        CATCH_UP_VERSIONS_PER_S, MAX_CATCH_UP_VERSION_COUNT, MIN_CATCH_UP_VERSION_COUNT,
-    },
+    LanceCommitter, RunningBuild, TruncatedListing,
     commit_lock::{Activity, CommitLock, Holder},
     gaps::{GaplessListing, PassedGaps},
     index_builds::hide_head_upkeep,
     lock_queue::LockRequest,
     peer::{PeerRequest, send_request},
+    truncated_listing::{
+        CATCH_UP_VERSIONS_PER_S, MAX_CATCH_UP_VERSION_COUNT, MIN_CATCH_UP_VERSION_COUNT,
+    },
 };
 
 const MAX_HANDLE_COUNT: usize = 16_384;
@@ -71,7 +71,7 @@ pub struct UploadCompletion {
 }
 
 pub struct HandleRegistry {
-    /// Eviction costs a writer one lost race or one barrier.
+    /// Eviction costs a writer one lost race or one conflict commit.
     handles: quick_cache::sync::Cache<(TableId, u64), Arc<Handle>>,
     retries: Mutex<HashMap<TableId, TableRetries>>,
 }
@@ -161,7 +161,7 @@ struct HandleState {
     data_read_times: Option<(Instant, Instant)>,
     manifest_read_count: u64,
     /// No listing has omitted this version or a later one.
-    abridgement_end_version: Version,
+    truncation_end_version: Version,
 }
 
 impl HandleState {
@@ -229,10 +229,10 @@ impl Handle {
     }
 
     /// No listing before a commit on `parent_version` has omitted this version or a later one.
-    pub(super) fn get_abridgement_end_version(&self, parent_version: Version) -> Version {
+    pub(super) fn get_truncation_end_version(&self, parent_version: Version) -> Version {
         let head_version = self.gaps.lock().get_unrecorded_head_version(parent_version);
         let end_version = Version(head_version.0.saturating_sub(MIN_CATCH_UP_VERSION_COUNT));
-        self.state.lock().abridgement_end_version.max(end_version)
+        self.state.lock().truncation_end_version.max(end_version)
     }
 
     pub fn record_manifest_read(&self) {
@@ -296,13 +296,15 @@ impl Handle {
     pub async fn start_listing(
         self: &Arc<Self>,
         committer: &Arc<LanceCommitter>,
-    ) -> Option<Abridgement> {
+    ) -> Option<TruncatedListing> {
         let is_commit = std::mem::take(&mut self.state.lock().needs_lock);
         if is_commit || committer.handles.is_retrying(self) {
             self.wait_for_commit_lock(committer).await;
         }
-        if is_commit && let Some(abridgement) = self.abridge_for_index_commit(committer).await {
-            return Some(abridgement);
+        if is_commit
+            && let Some(truncated_listing) = self.truncate_for_index_commit(committer).await
+        {
+            return Some(truncated_listing);
         }
         let mut state = self.state.lock();
         state.has_begun_commit |= is_commit;
@@ -315,7 +317,8 @@ impl Handle {
             (None, version_count) => version_count,
         };
         let known_version = state.known_version.unwrap_or_default();
-        is_commit.then(|| Abridgement::new(known_version, version_count, state.manifest_read_count))
+        is_commit
+            .then(|| TruncatedListing::new(known_version, version_count, state.manifest_read_count))
     }
 
     /// Lance refuses to commit an index after a compaction of its fragments, although the index would
@@ -323,7 +326,10 @@ impl Handle {
     ///
     /// Nor does it see the indexer's commits, whose segments the translation resolves. The exception is
     /// a vector index: Lance panics instead of writing a manifest in which two of its segments overlap.
-    async fn abridge_for_index_commit(&self, committer: &LanceCommitter) -> Option<Abridgement> {
+    async fn truncate_for_index_commit(
+        &self,
+        committer: &LanceCommitter,
+    ) -> Option<TruncatedListing> {
         let (known_version, omits_upkeep) = {
             let state = &mut *self.state.lock();
             let is_transaction = |key: &str| key.rsplit('/').nth(1) == Some("_transactions");
@@ -349,8 +355,8 @@ impl Handle {
         let head_version = hide_head_upkeep(committer, self.table_id).await.ok()?;
         let mut state = self.state.lock();
         state.has_begun_commit = true;
-        state.abridgement_end_version = state.abridgement_end_version.max(head_version);
-        Some(Abridgement::omit_compactions(known_version, head_version, omits_upkeep))
+        state.truncation_end_version = state.truncation_end_version.max(head_version);
+        Some(TruncatedListing::omit_compactions(known_version, head_version, omits_upkeep))
     }
 
     pub fn record_first_page(&self, listing: GaplessListing) {
@@ -361,17 +367,21 @@ impl Handle {
         self.gaps.lock().insert(listing);
     }
 
-    /// Call this before each further page of an abridged listing, which follows `last_version`.
+    /// Call this before each further page of a truncated listing, which follows `last_version`.
     pub fn continue_listing(
         &self,
-        abridgement: &mut Abridgement,
+        truncated_listing: &mut TruncatedListing,
         last_version: Version,
         head_version: Version,
     ) {
         let mut state = self.state.lock();
-        abridgement.start_if_committing(last_version, head_version, state.manifest_read_count);
-        state.abridgement_end_version =
-            state.abridgement_end_version.max(abridgement.end_version.unwrap_or_default());
+        truncated_listing.start_if_committing(
+            last_version,
+            head_version,
+            state.manifest_read_count,
+        );
+        state.truncation_end_version =
+            state.truncation_end_version.max(truncated_listing.end_version.unwrap_or_default());
     }
 
     pub async fn wait_for_commit_lock(self: &Arc<Self>, committer: &Arc<LanceCommitter>) {

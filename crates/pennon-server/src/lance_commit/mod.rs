@@ -5,10 +5,9 @@
 //! locks only make it fair and fast: the gateway holds the listing until the table's primary has
 //! paused every other writer, so that the compare-and-swap succeeds.
 
-mod abridgement;
-mod barrier;
 mod commit;
 mod commit_lock;
+mod conflict_commit;
 mod gaps;
 mod handle;
 mod index_builds;
@@ -19,11 +18,11 @@ mod repeats;
 mod staged_commits;
 mod table_source;
 mod translate;
+mod truncated_listing;
 
 use std::sync::Arc;
 
 pub use self::{
-    abridgement::Abridgement,
     commit::{StagedManifest, commit_staged_manifests, stage_manifest},
     gaps::{GaplessListing, check_recovery_gap},
     handle::{Handle, RequestGuard, reserve_commit_lock_for_retry},
@@ -33,6 +32,7 @@ pub use self::{
     repeats::select_unmatched_error,
     staged_commits::MAX_FILE_CHECK_AGE,
     translate::commit_transaction,
+    truncated_listing::TruncatedListing,
 };
 use crate::{
     cluster::ClusterView, lance_files::GeneratedFiles, pages::PageStore, runtime::NodeRuntime,

@@ -29,7 +29,7 @@ const ENTRY_BYTES: usize = 1024;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PreparedCommit {
     pub intent: Intent,
-    /// Retains the version that the commit restores. The committer releases it.
+    /// Retains the version that the commit rolls back to. The committer releases it.
     pub lease_id: Option<LeaseId>,
     /// See [`pennon_lance::TranslatedCommit::needs_reload`].
     pub needs_reload: bool,

@@ -26,7 +26,7 @@ pub(super) const UPLOAD_CONFIRMATION_LIFETIME_MS: u64 = 20_000;
 const MAX_RECENT_UPLOAD_COUNT: usize = 16_384;
 const MAX_RESTORE_TIME_COUNT: usize = 4096;
 /// Longer than a commit can take from its check to the catalog's log.
-const RESTORE_LEASE_DURATION_S: u64 = 900;
+const ROLLBACK_LEASE_DURATION_S: u64 = 900;
 
 /// The size of each recent upload through a gateway, and the Unix time at which the store confirmed it.
 pub(super) struct RecentUploads(quick_cache::sync::Cache<(TableId, String), (u64, u64)>);
@@ -70,7 +70,7 @@ pub(super) struct CommitSource {
     memory: GrowingReservation,
     /// The files that the store was asked about, and that precede `get_restore_time_ms`.
     pre_restore_paths: Mutex<Vec<String>>,
-    /// The lease on the version that the commit restores.
+    /// The lease on the version that the commit rolls back to.
     pub lease_id: Mutex<Option<LeaseId>>,
 }
 
@@ -191,7 +191,7 @@ impl TableSource for CommitSource {
     async fn retain_table_state(&self, version: Version) -> Result<TableState> {
         let (table_id, kind) = (self.info.id, LeaseKind::Reader(version));
         let acquire =
-            Command::AcquireLease { table_id, kind, duration_s: RESTORE_LEASE_DURATION_S };
+            Command::AcquireLease { table_id, kind, duration_s: ROLLBACK_LEASE_DURATION_S };
         let lease = self.committer.cluster.catalog.execute(acquire).await;
         let lease = lease.map_err(|cause| match cause.kind {
             // A Lance client would report a 404 as a missing manifest.

@@ -2,7 +2,7 @@
 //!
 //! Its name is a fragment and the version that gave it those deletions. Consecutive later versions
 //! name the same file, so the first retained one has them if any has. On a busy table that version
-//! expires before it can be read, so the search then moves ahead of the expiry. A restore starts
+//! expires before it can be read, so the search then moves ahead of the expiry. A rollback starts
 //! another run of versions that name the file, which takes a search from the start of that run.
 
 use std::sync::Arc;

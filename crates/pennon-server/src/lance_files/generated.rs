@@ -105,7 +105,7 @@ async fn find_deletions(
     {
         return Ok(deletions);
     }
-    search_restored_deletions(&history, version).await?.ok_or_else(|| {
+    search_rollback_runs(&history, version).await?.ok_or_else(|| {
         error!(
             NotFound,
             "no retained version has the deletions of fragment {fragment_id} at version {version}"
@@ -113,25 +113,25 @@ async fn find_deletions(
     })
 }
 
-/// Searches the runs of versions that a restore has started.
-async fn search_restored_deletions(
+/// Searches the runs of versions that a rollback has started.
+async fn search_rollback_runs(
     history: &RetainedFragment<'_>,
     version: Version,
 ) -> Result<Option<Arc<Deletions>>> {
-    let restores = history.table.read_history(|history| history.get_deletion_restores().clone());
+    let rollbacks = history.table.read_history(|history| history.get_deletion_rollbacks().clone());
     let head_version = history.table.get_version();
-    for &first_version in restores.versions.iter().filter(|first| **first > version) {
+    for &first_version in rollbacks.versions.iter().filter(|first| **first > version) {
         let deletions = search_deletions(history, version, first_version, head_version).await?;
         if deletions.is_some() {
             return Ok(deletions);
         }
     }
-    search_unrecorded_restores(history, version, restores.floor).await
+    search_unrecorded_rollbacks(history, version, rollbacks.floor).await
 }
 
 /// Searches the versions up to `last_version`, which precede an upgrade or a restore of the catalog.
-/// The first retained version of a restore's run is a Lance commit or follows an expired version.
-async fn search_unrecorded_restores(
+/// The first retained version of a rollback's run is a Lance commit or follows an expired version.
+async fn search_unrecorded_rollbacks(
     history: &RetainedFragment<'_>,
     version: Version,
     last_version: Version,

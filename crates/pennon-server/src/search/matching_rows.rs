@@ -84,7 +84,7 @@ impl MatchingRows {
             let Some(new) = state.fragments.get(id) else { return false };
             let deleted_offsets = new.deletions.as_ref().map(|deletions| &deletions.offsets);
             deleted_offsets.inspect(|deleted_offsets| *offsets -= *deleted_offsets);
-            // A restore brings deleted rows back.
+            // A rollback brings deleted rows back.
             let keeps_deletions = (old.deletions.as_ref())
                 .is_none_or(|old| deleted_offsets.is_some_and(|new| old.offsets.is_subset(new)));
             let is_valid = has_same_schema && keeps_deletions && old.fragment == new.fragment;

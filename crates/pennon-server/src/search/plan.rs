@@ -32,7 +32,7 @@ fn covers_fragment(index: &Index, state: &FragmentState) -> bool {
     index.fragment_ids.as_ref().is_some_and(|ids| ids.contains(state.fragment.id.0))
 }
 
-/// A segment of `previous` may lack its deleted rows, which are live in an older or a restored version.
+/// A segment of `previous` may lack its deleted rows, which are live in an older version or after a rollback.
 fn keeps_deletions(previous: &FragmentState, state: &FragmentState) -> bool {
     previous.deletions.as_ref().is_none_or(|previous| {
         state.deletions.as_ref().is_some_and(|it| previous.offsets.is_subset(&it.offsets))

@@ -62,7 +62,7 @@ impl KeyDirectories {
     }
 
     /// Nothing reads the cached list while the node runs, so the cache evicts it in time.
-    pub fn restore_cached_list(&self, cache: &PageCache, table_id: TableId) {
+    pub fn load_cached_list(&self, cache: &PageCache, table_id: TableId) {
         let list = self.0.lock().list.clone().filter(|list| !list.is_empty());
         if let Some(list) = list.filter(|_| !cache.contains(KeyDirectory::get_list_key(table_id))) {
             cache.insert(

@@ -194,7 +194,7 @@ impl TableRegistry {
         if (is_due || has_request && keys.maintenance_lock.try_lock().is_ok()) && has_key {
             self.schedule_key_maintenance(table);
         }
-        keys.directories.restore_cached_list(&self.pages.cache, table.get_id());
+        keys.directories.load_cached_list(&self.pages.cache, table.get_id());
         KeyDemand { held_bytes, is_loading: false, requested_bytes, requests_per_s }
     }
 

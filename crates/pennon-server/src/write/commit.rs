@@ -17,7 +17,7 @@ use pennon_rows::{check_keys, convert_typed_keys, encode_keys};
 
 use super::{
     Transaction, WriteOptions, Writer,
-    arbiter::{KeyAccess, KeyClaim, KeyHashes, RejectedRows, SequenceNumber},
+    key_lock_manager::{KeyAccess, KeyClaim, KeyHashes, RejectedRows, SequenceNumber},
     keys::{KeyListSize, check_key_count, remove_repeated_keys},
     memory::{WorkingMemory, run_step},
     stored_keys::read_key_column,
@@ -196,7 +196,7 @@ impl<'a> Write<'a> {
 
     pub fn claim_keys(&self, keys: &KeyList, row_ids: &[RowId], access: KeyAccess) -> KeyClaim {
         let state = self.writer.get_table_state(self.options.table_id);
-        let claim = state.arbiter.claim_keys(
+        let claim = state.lock_manager.claim_keys(
             self.options.writer_id,
             self.options.base_version,
             (KeyHashes::new(keys, row_ids), access),

@@ -10,9 +10,9 @@ use pennon_rows::check_no_omitted_fields;
 
 use super::{
     WriteMode,
-    arbiter::{KeyAccess, KeyClaim, RejectedRows},
     commit::{Effect, Write, get_key_field},
     input::{Input, Segment},
+    key_lock_manager::{KeyAccess, KeyClaim, RejectedRows},
     memory::{WorkingMemory, run_step},
     queued_edits::MAX_QUEUED_ROW_COUNT,
     staging::{FileBuilder, FileStager, StagedRows},

@@ -15,10 +15,10 @@ use pennon_rows::{may_omit_column, measure_rows};
 
 use super::{
     WriteMode,
-    arbiter::{KeyAccess, KeyClaim, KeyHash},
     commit::{Effect, Write, get_key_field, is_lost_race},
     given_rows::GivenRows,
     input::{RowReader, Segment},
+    key_lock_manager::{KeyAccess, KeyClaim, KeyHash},
     keys::KeyListSize,
     memory::{WorkingMemory, run_step},
     spooled_rows::{MIN_SPOOLED_RUN_COUNT, SPOOLED_ROW_BYTES, SpooledRows},

@@ -4,7 +4,6 @@
 //! confirmed them.
 
 mod admission;
-mod arbiter;
 mod caller;
 mod commit;
 mod create;
@@ -15,6 +14,7 @@ mod input;
 mod insert;
 mod inserted_rows;
 mod invalid_rows;
+mod key_lock_manager;
 mod keys;
 mod memory;
 mod merge;

@@ -11,11 +11,11 @@ use pennon_rows::measure_rows;
 
 use super::{
     WriteMode,
-    arbiter::KeyAccess,
     commit::{Effect, Write, is_lost_race},
     edit_queue::{EditedRows, QueuedEdit},
     given_rows::GivenRows,
     input::{RowReader, Segment},
+    key_lock_manager::KeyAccess,
     keys::KeyListSize,
     memory::WorkingMemory,
     routing::Forwarder,

@@ -19,8 +19,8 @@ use tokio::{
 
 use super::{
     Writer,
-    arbiter::{KeyAccess, KeyClaim, KeyHashes},
     commit::{KEY_WAIT_TIMEOUT, Write},
+    key_lock_manager::{KeyAccess, KeyClaim, KeyHashes},
 };
 use crate::cluster::peers::method;
 
@@ -53,7 +53,7 @@ impl Writer {
         let claims = &self.remote_claims.0;
         match request {
             ClaimRequest::Lock(table_id, key_hashes) => {
-                let mut claim = self.get_table_state(table_id).arbiter.claim_keys(
+                let mut claim = self.get_table_state(table_id).lock_manager.claim_keys(
                     claim_id,
                     None,
                     (key_hashes, KeyAccess::Exclusive),

@@ -49,7 +49,7 @@ pub async fn write_rows(
     caller: Caller,
 ) -> Result<CommitResult> {
     let is_retry =
-        || writer.get_table_state(request.table_id).arbiter.has_reservation(request.writer_id);
+        || writer.get_table_state(request.table_id).lock_manager.has_reservation(request.writer_id);
     let admission_guard = writer.admission.admit_write(request.table_id, is_retry)?;
     let _connection_guard = caller.watch_connection();
     let is_inline = match &request.operation {

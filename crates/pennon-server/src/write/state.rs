@@ -18,9 +18,9 @@ use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use super::{
     Transaction,
     admission::WriteAdmission,
-    arbiter::KeyArbiter,
     edit_queue::{EditQueue, SubmissionThread},
     input::{Input, SegmentLimits, SpoolDirectory},
+    key_lock_manager::KeyLockManager,
     memory::WorkingMemory,
     remote_claims::RemoteClaims,
     waiting_messages::WaitingMessages,
@@ -44,7 +44,7 @@ const FEED_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct TableWriteState {
-    pub arbiter: Arc<KeyArbiter>,
+    pub lock_manager: Arc<KeyLockManager>,
     pub edits: Arc<EditQueue>,
     /// A commit holds it shared, and a [`CommitPause`] exclusively. It is first in, first out.
     pub commit_gate: Arc<RwLock<()>>,

@@ -9,7 +9,7 @@ use pennon_transport::read_unix_time_ms;
 use serde::{Deserialize, Serialize};
 
 use super::{caller::Caller, read::compute_e_tag};
-use crate::lance_commit::{Abridgement, GaplessListing, check_recovery_gap};
+use crate::lance_commit::{GaplessListing, TruncatedListing, check_recovery_gap};
 use crate::lance_files::{
     ListingSnapshot, REFS_DIRECTORY, TAG_SUFFIX, TAGS_DIRECTORY, VERSIONS_DIRECTORY,
     VIRTUAL_FILE_DIRECTORIES, VirtualFiles, find_tag_file, get_manifest, get_manifest_key,
@@ -49,7 +49,7 @@ impl ListedObject {
 pub(super) struct Cursor {
     pub start_after: Option<String>,
     pub snapshot: Option<ListingSnapshot>,
-    pub abridgement: Option<Abridgement>,
+    pub truncated_listing: Option<TruncatedListing>,
     pub gapless_listing: Option<GaplessListing>,
 }
 
@@ -68,7 +68,7 @@ impl Cursor {
 pub(super) struct Listing {
     /// Present if the listing includes virtual files.
     pub snapshot: Option<ListingSnapshot>,
-    pub abridgement: Option<Abridgement>,
+    pub truncated_listing: Option<TruncatedListing>,
     pub gapless_listing: Option<GaplessListing>,
     pub objects: Vec<ListedObject>,
     pub common_prefixes: Vec<String>,
@@ -87,7 +87,7 @@ struct Page {
 pub(super) async fn list_objects(
     caller: &Caller,
     prefix: &str,
-    Cursor { start_after, mut snapshot, mut abridgement, mut gapless_listing }: Cursor,
+    Cursor { start_after, mut snapshot, mut truncated_listing, mut gapless_listing }: Cursor,
     delimiter: Option<&str>,
     max_key_count: usize,
 ) -> Result<Listing> {
@@ -112,7 +112,7 @@ pub(super) async fn list_objects(
             let objects = vec![ListedObject::new(key, size_bytes as u64, base.timestamp_ms)];
             return Ok(Listing { objects, ..Default::default() });
         }
-        abridgement = handle.start_listing(&caller.services.committer).await;
+        truncated_listing = handle.start_listing(&caller.services.committer).await;
         gapless_listing = Some(GaplessListing::default());
     }
     let mut pages = Vec::new();
@@ -139,7 +139,8 @@ pub(super) async fn list_objects(
             .map(|version| get_manifest_key(&caller.info, Version(version.0.saturating_add(1))));
         let start_after = start_after.max(newer_key.as_deref());
         pages.push(
-            list_manifests(caller, start_after, abridgement.as_mut(), &mut gapless_listing).await?,
+            list_manifests(caller, start_after, truncated_listing.as_mut(), &mut gapless_listing)
+                .await?,
         );
     }
     if overlaps(TAGS_DIRECTORY) {
@@ -159,11 +160,12 @@ pub(super) async fn list_objects(
     let mut listing =
         build_listing(Page { objects, last_key }, requested_prefix, delimiter, max_key_count);
     if listing.continuation_key.is_none() {
-        let start_version = abridgement.as_mut().and_then(Abridgement::start_second_pass);
+        let start_version =
+            truncated_listing.as_mut().and_then(TruncatedListing::start_second_pass);
         listing.continuation_key =
             start_version.map(|version| get_manifest_key(&caller.info, version));
     }
-    Ok(Listing { snapshot, abridgement, gapless_listing, ..listing })
+    Ok(Listing { snapshot, truncated_listing, gapless_listing, ..listing })
 }
 
 async fn take_snapshot(caller: &Caller) -> Result<ListingSnapshot> {
@@ -274,7 +276,7 @@ async fn list_tags(caller: &Caller, max_version: Option<Version>) -> Result<Page
 async fn list_manifests(
     caller: &Caller,
     start_after: Option<&str>,
-    mut abridgement: Option<&mut Abridgement>,
+    mut truncated_listing: Option<&mut TruncatedListing>,
     gapless_listing: &mut Option<GaplessListing>,
 ) -> Result<Page> {
     let Caller { services, info, .. } = caller;
@@ -283,7 +285,7 @@ async fn list_manifests(
     }
     let table = services.tables.open_table(info.id).await?;
     // The first page came from the leader, and the head must include its versions.
-    if start_after.is_some() && abridgement.is_some() {
+    if start_after.is_some() && truncated_listing.is_some() {
         services.cluster.catalog.pass_read_barrier().await?;
     }
     let head_version = table.get_version();
@@ -294,14 +296,16 @@ async fn list_manifests(
     let count_newer_versions = |version: Option<Version>| {
         version.map_or(0, |version| head_version.0.saturating_sub(version.0))
     };
-    if let (Some(handle), Some(abridgement), Some(after)) = (handle, &mut abridgement, after) {
-        handle.continue_listing(abridgement, after, head_version);
+    if let (Some(handle), Some(truncated_listing), Some(after)) =
+        (handle, &mut truncated_listing, after)
+    {
+        handle.continue_listing(truncated_listing, after, head_version);
     }
-    let max_limit = match &abridgement {
-        Some(abridgement) if !abridgement.is_started() => {
-            abridgement.catch_up_version_count.min(MAX_PAGE_KEY_COUNT as u64)
+    let max_limit = match &truncated_listing {
+        Some(truncated_listing) if !truncated_listing.is_started() => {
+            truncated_listing.catch_up_version_count.min(MAX_PAGE_KEY_COUNT as u64)
         }
-        Some(Abridgement { known_version, is_second_pass: false, .. })
+        Some(TruncatedListing { known_version, is_second_pass: false, .. })
             if let Some(after) = after.filter(|after| after > known_version) =>
         {
             after.0 - known_version.0
@@ -323,10 +327,11 @@ async fn list_manifests(
         if after.is_none() {
             handle.record_first_page(*listing);
         }
-        if let (0, Some(after), Some(abridgement)) = (version_count, after, &abridgement)
+        if let (0, Some(after), Some(truncated_listing)) =
+            (version_count, after, &truncated_listing)
             && handle.has_uncommitted_uploads()
         {
-            check_recovery_gap(&table.get_head(), abridgement.known_version, after)?;
+            check_recovery_gap(&table.get_head(), truncated_listing.known_version, after)?;
         }
         match version_count {
             0 => gapless_listing.take().into_iter().for_each(|it| handle.record_passed_gap(it)),
@@ -337,12 +342,15 @@ async fn list_manifests(
             }
         }
     }
-    if let Some(abridgement) = abridgement.filter(|abridgement| abridgement.is_started()) {
-        let head = services.tables.get_table_state(&table, abridgement.head_version).await?;
-        abridgement.mark_index_upkeep(&services.tables, info.id, &mut versions).await?;
-        abridgement.filter_versions(&mut versions, &head);
-        last_version
-            .take_if(|last| abridgement.is_second_pass && *last <= abridgement.known_version);
+    if let Some(truncated_listing) =
+        truncated_listing.filter(|truncated_listing| truncated_listing.is_started())
+    {
+        let head = services.tables.get_table_state(&table, truncated_listing.head_version).await?;
+        truncated_listing.mark_index_upkeep(&services.tables, info.id, &mut versions).await?;
+        truncated_listing.filter_versions(&mut versions, &head);
+        last_version.take_if(|last| {
+            truncated_listing.is_second_pass && *last <= truncated_listing.known_version
+        });
     }
     if versions.len() > MAX_PAGE_KEY_COUNT {
         versions.truncate(MAX_PAGE_KEY_COUNT);

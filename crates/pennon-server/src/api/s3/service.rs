@@ -250,9 +250,9 @@ impl S3 for Gateway {
             common_prefixes: Some(common_prefixes.collect()),
             is_truncated: Some(listing.continuation_key.is_some()),
             next_continuation_token: listing.continuation_key.map(|key| {
-                let (snapshot, abridgement) = (listing.snapshot, listing.abridgement);
+                let (snapshot, truncated_listing) = (listing.snapshot, listing.truncated_listing);
                 let gapless_listing = listing.gapless_listing;
-                Cursor { start_after: Some(key), snapshot, abridgement, gapless_listing }
+                Cursor { start_after: Some(key), snapshot, truncated_listing, gapless_listing }
                     .format_token()
             }),
             ..Default::default()

@@ -151,7 +151,7 @@ async fn write_fragments(
     let mut reader =
         ChunkReader::open(&compactor.tables, table, state, &plan.sources, estimated_bytes).await?;
     let row_source = table.get_row_source(&state.definition)?;
-    let rows = list_source_rows(&restore_lineage(compactor, &row_source, &plan.sources).await?);
+    let rows = list_source_rows(&load_lineage(compactor, &row_source, &plan.sources).await?);
     let shard_map = compactor.cluster.find_shard_map(state.table_id);
     // The nodes that look up the keys lack the rows from which they would build the key runs.
     let key_source = shard_map.is_some().then_some(&row_source);
@@ -234,12 +234,12 @@ async fn commit_merge(
 }
 
 /// `sources`, with the lineage that only their files have.
-async fn restore_lineage(
+async fn load_lineage(
     compactor: &Compactor,
     row_source: &RowSource,
     sources: &[FragmentState],
 ) -> Result<Vec<FragmentState>> {
-    let restore_source = |mut source: FragmentState| async move {
+    let load_source = |mut source: FragmentState| async move {
         if lacks_update_versions(&source.fragment) {
             let (fragment, schema) =
                 (Arc::make_mut(&mut source.fragment), &row_source.schemas.lance);
@@ -255,7 +255,7 @@ async fn restore_lineage(
         }
         Ok(source)
     };
-    let reads = stream::iter(sources.to_vec()).map(restore_source);
+    let reads = stream::iter(sources.to_vec()).map(load_source);
     reads.buffered(LINEAGE_READ_CONCURRENCY).try_collect().boxed().await
 }
 

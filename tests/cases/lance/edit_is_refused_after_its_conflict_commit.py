@@ -1,5 +1,5 @@
 """An outdated pylance 14 handle updates a row through a node that is not the table's primary. That node
-commits a barrier, which the primary receives late. The primary then compares the edit with the barrier's
+commits a conflict commit, which the primary receives late. The primary then compares the edit with the conflict commit's
 parent and refuses it, so Lance does not redo it. With --control no version expires.
 """
 

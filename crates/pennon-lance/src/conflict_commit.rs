@@ -1,5 +1,5 @@
 //! The edits of Lance 14 and older, which ignore an expired version after the one that they read,
-//! and the barrier: an empty commit that makes Lance redo such an edit.
+//! and the conflict commit: an empty commit that makes Lance redo such an edit.
 
 use bytes::Bytes;
 use lance_table::format::pb::{
@@ -18,9 +18,9 @@ use crate::{
     translate::{ParsedManifest, find_message},
 };
 
-/// What a barrier conflicts with. The edit that it stops conflicts with the same transactions.
+/// What a conflict commit conflicts with. The edit that it stops conflicts with the same transactions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum BarrierScope {
+pub enum ConflictScope {
     /// Every update or delete of the fragment with this id.
     Fragment(u64),
     /// Every `merge_insert` on a primary key.
@@ -32,7 +32,7 @@ pub enum BarrierScope {
 pub struct UncheckedEdit {
     updated_fragments: Vec<pb::DataFragment>,
     removed_fragment_ids: Vec<u64>,
-    pub barrier_scope: BarrierScope,
+    pub conflict_scope: ConflictScope,
 }
 
 impl UncheckedEdit {
@@ -54,12 +54,12 @@ impl UncheckedEdit {
         let updated_ids = updated_fragments.iter().map(|fragment| fragment.id);
         let fragment_id = updated_ids.chain(removed_fragment_ids.iter().copied()).min();
         let scope = fragment_id
-            .map(BarrierScope::Fragment)
-            .or(has_keys.then_some(BarrierScope::InsertedKeys));
-        Ok(scope.map(|barrier_scope| Self {
+            .map(ConflictScope::Fragment)
+            .or(has_keys.then_some(ConflictScope::InsertedKeys));
+        Ok(scope.map(|conflict_scope| Self {
             updated_fragments,
             removed_fragment_ids,
-            barrier_scope,
+            conflict_scope,
         }))
     }
 
@@ -98,25 +98,25 @@ fn iter_columns(fragment: &pb::DataFragment) -> impl Iterator<Item = (&String, &
 }
 
 /// A commit on `parent` that changes nothing, and that Lance finds in conflict with `scope`.
-pub fn build_barrier_commit(
+pub fn build_conflict_commit(
     parent: &TableState,
-    scope: BarrierScope,
+    scope: ConflictScope,
     transaction_id: TransactionId,
 ) -> Intent {
     let operation = match scope {
         // Lance finds no conflict with a Delete of a fragment that is gone.
-        BarrierScope::Fragment(id) if !parent.fragments.contains_key(&FragmentId(id as u32)) => {
+        ConflictScope::Fragment(id) if !parent.fragments.contains_key(&FragmentId(id as u32)) => {
             let old_fragments = vec![pb::DataFragment { id, ..Default::default() }];
             let group = transaction::rewrite::RewriteGroup { old_fragments, ..Default::default() };
             Operation::Rewrite(transaction::Rewrite { groups: vec![group], ..Default::default() })
         }
-        BarrierScope::Fragment(id) => {
+        ConflictScope::Fragment(id) => {
             // Lance rebases an edit over a Delete that leaves the files of the fragment as they were.
             let files = vec![pb::DataFile { path: "barrier".into(), ..Default::default() }];
             let updated_fragments = vec![pb::DataFragment { id, files, ..Default::default() }];
             Operation::Delete(transaction::Delete { updated_fragments, ..Default::default() })
         }
-        BarrierScope::InsertedKeys => Operation::Append(Default::default()),
+        ConflictScope::InsertedKeys => Operation::Append(Default::default()),
     };
     build_unchanged_version(parent, transaction_id, operation)
 }

@@ -1,7 +1,7 @@
 //! Which transaction ids below the floor may have had an outcome.
 //!
 //! Catalog time stays ahead once most clocks have been ahead, so a client's own id of the true time
-//! starts below the floor. It is safe to accept if no forgotten id had its timestamp. Issued ids
+//! starts below the floor. It is safe to accept if no expired id had its timestamp. Issued ids
 //! would cover every timestamp, so they are not recorded, and are never accepted below the floor.
 
 use std::ops::Range;
@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 
 const MAX_RANGE_COUNT: usize = 64;
 
-/// Sorted, disjoint ranges that cover the timestamps of all forgotten ids other than issued ones.
+/// Sorted, disjoint ranges that cover the timestamps of all expired ids other than issued ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct ForgottenIds(#[serde(with = "pennon_core::encoding::packed")] Vec<Range<u64>>);
+pub(super) struct ExpiredIds(#[serde(with = "pennon_core::encoding::packed")] Vec<Range<u64>>);
 
-impl ForgottenIds {
+impl ExpiredIds {
     /// For a state that has no record of the ids below `floor_ms`.
     pub fn from_floor(floor_ms: u64) -> Self {
         Self(Vec::from_iter(std::iter::once(0..floor_ms)))
@@ -51,12 +51,12 @@ mod tests {
             floor_ms in 0..500u64,
             times_ms in prop::collection::vec(0..2000u64, 0..300),
         ) {
-            let mut forgotten_ids = ForgottenIds::from_floor(floor_ms);
-            times_ms.iter().for_each(|it| forgotten_ids.record_id(TransactionId::new(*it, 1)));
+            let mut expired_ids = ExpiredIds::from_floor(floor_ms);
+            times_ms.iter().for_each(|it| expired_ids.record_id(TransactionId::new(*it, 1)));
 
             let mut times_ms = (0..floor_ms).chain(times_ms);
-            prop_assert!(times_ms.all(|it| forgotten_ids.may_contain(TransactionId::new(it, 1))));
-            prop_assert!(forgotten_ids.0.len() <= MAX_RANGE_COUNT);
+            prop_assert!(times_ms.all(|it| expired_ids.may_contain(TransactionId::new(it, 1))));
+            prop_assert!(expired_ids.0.len() <= MAX_RANGE_COUNT);
         }
     }
 }

@@ -1,10 +1,10 @@
-//! Stops an edit that may have read a version before an expired one. A barrier takes its version, so
+//! Stops an edit that may have read a version before an expired one. A conflict commit takes its version, so
 //! that Lance redoes it on the latest one. If that fails, the edit is refused.
 
 use bytes::Bytes;
 use pennon_core::{CommitRequest, ErrorKind, Result, TableId, Version, ensure, error};
 use pennon_lance::{
-    BarrierScope, DECODED_MANIFEST_FACTOR, UncheckedEdit, build_barrier_commit,
+    ConflictScope, DECODED_MANIFEST_FACTOR, UncheckedEdit, build_conflict_commit,
     estimate_translation_memory_bytes,
 };
 
@@ -15,11 +15,11 @@ use super::{
 };
 use crate::runtime::MemoryClass;
 
-/// Without the commit lock, a barrier can lose its race.
+/// Without the commit lock, a conflict commit can lose its race.
 const MAX_ATTEMPT_COUNT: usize = 8;
 
 /// Call this before `manifest`, which follows `parent_version`, is translated. Fails with `Conflict`
-/// after it has committed a barrier, which the node that translates may not have received yet.
+/// after it has committed a conflict commit, which the node that translates may not have received yet.
 pub(super) async fn check_passed_gaps(
     committer: &LanceCommitter,
     handle: &Handle,
@@ -35,9 +35,10 @@ pub(super) async fn check_passed_gaps(
     else {
         return Ok(());
     };
-    // An edit that had read a version before a retained barrier would have conflicted with it.
-    let barrier_version = handle.gaps.lock().find_barrier(scope, parent_version);
-    let read_version = read_version.max(barrier_version.map(|version| Version(version.0 - 1)));
+    // An edit that had read a version before a retained conflict commit would have conflicted with it.
+    let conflict_commit_version = handle.gaps.lock().find_conflict_commit(scope, parent_version);
+    let read_version =
+        read_version.max(conflict_commit_version.map(|version| Version(version.0 - 1)));
     if read_version == Some(parent_version) {
         return Ok(());
     }
@@ -48,9 +49,9 @@ pub(super) async fn check_passed_gaps(
         result => return result,
     };
     for _ in 0..MAX_ATTEMPT_COUNT {
-        match commit_barrier(committer, table_id, parent_version, scope).await {
+        match submit_conflict_commit(committer, table_id, parent_version, scope).await {
             Ok(version) => {
-                handle.gaps.lock().record_barrier(scope, version);
+                handle.gaps.lock().record_conflict_commit(scope, version);
                 let staged_version = parent_version.get_next();
                 return Err(error!(Conflict, "version {staged_version} already exists"));
             }
@@ -67,11 +68,11 @@ async fn inspect_edit(
     table_id: TableId,
     parent_version: Version,
     manifest: &Bytes,
-) -> Result<Option<(BarrierScope, Option<Version>)>> {
+) -> Result<Option<(ConflictScope, Option<Version>)>> {
     let (memory, manifest_bytes) =
         (&committer.runtime.memory, manifest.len() * DECODED_MANIFEST_FACTOR);
     let reservation = memory.reserve(MemoryClass::Request, manifest_bytes).await?;
-    let Some(scope) = UncheckedEdit::parse(manifest)?.map(|edit| edit.barrier_scope) else {
+    let Some(scope) = UncheckedEdit::parse(manifest)?.map(|edit| edit.conflict_scope) else {
         return Ok(None);
     };
     // The next reservation waits for the same pool.
@@ -87,12 +88,12 @@ async fn inspect_edit(
     Ok(Some((scope, read_version.transpose()?.flatten())))
 }
 
-/// Returns the barrier's version. The client lists it also if the edit has lost its race to another.
-async fn commit_barrier(
+/// Returns the conflict commit's version. The client lists it also if the edit has lost its race to another.
+async fn submit_conflict_commit(
     committer: &LanceCommitter,
     table_id: TableId,
     parent_version: Version,
-    scope: BarrierScope,
+    scope: ConflictScope,
 ) -> Result<Version> {
     let catalog = &committer.cluster.catalog;
     let table = committer.tables.open_table(table_id).await?;
@@ -104,7 +105,7 @@ async fn commit_barrier(
         "version {parent_version} does not exist"
     );
     let transaction_id = catalog.new_transaction_id();
-    let intent = build_barrier_commit(&head, scope, transaction_id);
+    let intent = build_conflict_commit(&head, scope, transaction_id);
     catalog.commit(CommitRequest { transaction_id, table_id, intent }).await?;
     Ok(head.version.get_next())
 }

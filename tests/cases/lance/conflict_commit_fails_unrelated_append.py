@@ -1,5 +1,5 @@
 """On a table with an expired version, a pylance 14 client at the head calls `versions()` and updates
-a row. Its barrier is a Merge, and Lance fails every append that began before it, also in pylance 15.
+a row. Its conflict commit is a Merge, and Lance fails every append that began before it, also in pylance 15.
 With --control `versions()` is not called.
 """
 
@@ -32,6 +32,6 @@ dataset.update({{"count": "1"}}, "id = 1")"""
         assert wait_until(lambda: len(open_dataset(cluster).versions()) == 1, 60), "no expiry"
         appender = open_dataset(cluster)
         subprocess.run([sys.executable, "-"], input=program, text=True, env=environment, check=True)
-        assert IS_CONTROL or open_dataset(cluster).version == 4, "no barrier"
+        assert IS_CONTROL or open_dataset(cluster).version == 4, "no conflict commit"
         result = attempt(lambda: appender.insert(pa.table({"id": [3], "count": [0]})))[0]
 finish(result is None, f"the append of pylance {lance.__version__} lands", format_result(result))

@@ -1,6 +1,6 @@
 //! Orders the writes to one table that share a key, oldest first.
 //!
-//! The catalog alone decides which commit wins, so nothing here is needed for safety. The arbiter
+//! The catalog alone decides which commit wins, so nothing here is needed for safety. The lock manager
 //! lets a loser be rejected before its upload, and lets a writer that retries keep its age, so
 //! that newer or faster writers cannot starve it.
 //!
@@ -70,7 +70,7 @@ impl KeyHashes {
         self.0.len() > MAX_QUEUED_HASH_COUNT
     }
 
-    /// It runs under the arbiter's lock, for each pair of concurrent bulk writes.
+    /// It runs under the lock manager's lock, for each pair of concurrent bulk writes.
     fn intersects(&self, other: &Self) -> bool {
         if matches!((&self.1, &other.1), (Some(left), Some(right)) if !left.intersects(**right)) {
             return false;
@@ -150,11 +150,11 @@ struct State {
 }
 
 #[derive(Default)]
-pub struct KeyArbiter(Mutex<State>);
+pub struct KeyLockManager(Mutex<State>);
 
 /// A write's position in the order, and its lock on its keys once it has one.
 pub struct KeyClaim {
-    arbiter: Arc<KeyArbiter>,
+    lock_manager: Arc<KeyLockManager>,
     /// It is 0 once the claim has become a reservation.
     sequence_number: SequenceNumber,
     /// Left by the attempt that this write retries.
@@ -163,7 +163,7 @@ pub struct KeyClaim {
     pub remote_guard: Option<oneshot::Sender<()>>,
 }
 
-impl KeyArbiter {
+impl KeyLockManager {
     /// A write that has dropped a claim passes its `previous_number`, and so keeps its age.
     pub fn claim_keys(
         self: &Arc<Self>,
@@ -182,7 +182,7 @@ impl KeyArbiter {
         let reservation = (state.iter_overlaps(&key_hashes, is_own_reservation))
             .min_by_key(|number| (state.claims[number].key_hashes.0 != key_hashes.0, *number));
         let previous_claim = reservation.map(|number| state.remove_claim(number));
-        // The number may be from an earlier arbiter of the table.
+        // The number may be from an earlier lock manager of the table.
         let previous_number = previous_number
             .filter(|number| *number <= state.last_id && !state.claims.contains_key(number));
         let sequence_number = reservation.or(previous_number).unwrap_or_else(|| state.create_id());
@@ -196,7 +196,7 @@ impl KeyArbiter {
                 rejected_rows = rows;
             }
         }
-        KeyClaim { arbiter: self.clone(), sequence_number, rejected_rows, remote_guard: None }
+        KeyClaim { lock_manager: self.clone(), sequence_number, rejected_rows, remote_guard: None }
     }
 
     pub fn has_reservation(&self, writer_id: u64) -> bool {
@@ -332,7 +332,7 @@ impl KeyClaim {
     }
 
     pub fn clone_key_hashes(&self) -> KeyHashes {
-        self.arbiter.0.lock().claims[&self.sequence_number].key_hashes.clone()
+        self.lock_manager.0.lock().claims[&self.sequence_number].key_hashes.clone()
     }
 
     /// Waits until no other write holds one of the keys and no older one waits for them. An error
@@ -353,9 +353,9 @@ impl KeyClaim {
 
     /// Keeps the write's position, and `rows`, for its writer's next write to one of the keys.
     pub fn reserve_for_retry(mut self, min_base_version: Version, rows: Option<RejectedRows>) {
-        let (arbiter, sequence_number) =
-            (self.arbiter.clone(), std::mem::take(&mut self.sequence_number));
-        let mut state = arbiter.0.lock();
+        let (lock_manager, sequence_number) =
+            (self.lock_manager.clone(), std::mem::take(&mut self.sequence_number));
+        let mut state = lock_manager.0.lock();
         let (reservation_id, mut claim) = (state.create_id(), state.remove_claim(sequence_number));
         state.reservations.insert((claim.writer_id, sequence_number));
         claim.status =
@@ -366,13 +366,13 @@ impl KeyClaim {
         drop(state);
         tokio::spawn(async move {
             tokio::time::sleep(RESERVATION_TIMEOUT).await;
-            arbiter.expire_reservation(sequence_number, reservation_id);
+            lock_manager.expire_reservation(sequence_number, reservation_id);
         });
     }
 
     /// If the keys cannot be locked, returns what to wait for, and whether the write is a retry.
     pub fn try_lock(&mut self) -> Option<(Arc<Notify>, bool)> {
-        let (mut state, number) = (self.arbiter.0.lock(), self.sequence_number);
+        let (mut state, number) = (self.lock_manager.0.lock(), self.sequence_number);
         let is_blocked =
             !matches!(state.claims[&number].status, Status::Locked) && state.is_blocked(number);
         match &mut state.claims.get_mut(&number).expect("the claim exists").status {
@@ -390,7 +390,7 @@ impl KeyClaim {
 impl Drop for KeyClaim {
     fn drop(&mut self) {
         if self.sequence_number != 0 {
-            let mut state = self.arbiter.0.lock();
+            let mut state = self.lock_manager.0.lock();
             let claim = state.remove_claim(self.sequence_number);
             // A first attempt learns of a conflict at once, since its writer may not want to retry.
             state.wake_waiters(&claim, |is_retry| {
@@ -412,18 +412,18 @@ mod tests {
     const BASE_VERSION: Version = Version(5);
     const COMMIT_DURATION: Duration = Duration::from_millis(10);
 
-    fn claim_keys(arbiter: &Arc<KeyArbiter>, writer_id: u64, hashes: &[u64]) -> KeyClaim {
-        claim_with_access(arbiter, writer_id, hashes, KeyAccess::Exclusive)
+    fn claim_keys(lock_manager: &Arc<KeyLockManager>, writer_id: u64, hashes: &[u64]) -> KeyClaim {
+        claim_with_access(lock_manager, writer_id, hashes, KeyAccess::Exclusive)
     }
 
     fn claim_with_access(
-        arbiter: &Arc<KeyArbiter>,
+        lock_manager: &Arc<KeyLockManager>,
         writer_id: u64,
         hashes: &[u64],
         access: KeyAccess,
     ) -> KeyClaim {
         let row_ids: Vec<_> = hashes.iter().copied().map(RowId).collect();
-        arbiter.claim_keys(
+        lock_manager.claim_keys(
             writer_id,
             Some(BASE_VERSION),
             (KeyHashes::new(&KeyList::default(), &row_ids), access),
@@ -458,18 +458,23 @@ mod tests {
 
     #[test]
     fn restarted_write_precedes_newer_waiters() {
-        let arbiter = Arc::<KeyArbiter>::default();
-        let [first, mut second, mut third] = [1, 2, 3].map(|id| claim_keys(&arbiter, id, &[1]));
+        let lock_manager = Arc::<KeyLockManager>::default();
+        let [first, mut second, mut third] =
+            [1, 2, 3].map(|id| claim_keys(&lock_manager, id, &[1]));
         let (key_hashes, number) = (first.clone_key_hashes(), first.get_sequence_number());
         drop(first);
         assert!(try_lock(&mut second));
-        let mut restarted =
-            arbiter.claim_keys(1, None, (key_hashes.clone(), KeyAccess::Exclusive), Some(number));
+        let mut restarted = lock_manager.claim_keys(
+            1,
+            None,
+            (key_hashes.clone(), KeyAccess::Exclusive),
+            Some(number),
+        );
         assert!(!try_lock(&mut restarted));
         drop(second);
         assert!(!try_lock(&mut third) && try_lock(&mut restarted));
         for (previous_number, expected_number) in [(number, 4), (100, 5)] {
-            let claim = arbiter.claim_keys(
+            let claim = lock_manager.claim_keys(
                 4,
                 None,
                 (key_hashes.clone(), KeyAccess::Exclusive),
@@ -482,12 +487,12 @@ mod tests {
     /// Each of `writer_count` writers makes up to `max_attempt_count` attempts to write one key.
     /// Returns the number of conflicts, and the winners in their order.
     async fn run_writers(writer_count: u64, max_attempt_count: usize) -> (u64, Vec<u64>) {
-        let (arbiter, winners) = (Arc::<KeyArbiter>::default(), Mutex::new(Vec::new()));
+        let (lock_manager, winners) = (Arc::<KeyLockManager>::default(), Mutex::new(Vec::new()));
         let conflict_count = AtomicU64::new(0);
         let run_writer = async |writer_id| {
             for _ in 0..max_attempt_count {
                 let base_version = winners.lock().len();
-                let mut claim = claim_keys(&arbiter, writer_id, &[1]);
+                let mut claim = claim_keys(&lock_manager, writer_id, &[1]);
                 let check = || (winners.lock().len() == base_version).then_some(()).ok_or(());
                 if claim.lock_keys(check).await.is_ok() {
                     sleep(COMMIT_DURATION).await;
@@ -500,7 +505,7 @@ mod tests {
         };
         join_all((0..writer_count).map(run_writer)).await;
         sleep(RESERVATION_TIMEOUT).await;
-        let state = arbiter.0.lock();
+        let state = lock_manager.0.lock();
         assert!(state.claims.is_empty() && state.queues.is_empty());
         (conflict_count.into_inner(), winners.into_inner())
     }
@@ -523,73 +528,79 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn shared_claims_overlap_and_do_not_pass_an_exclusive_one() {
-        let (arbiter, started_at) = (Arc::default(), Instant::now());
-        let share_key = |writer_id| claim_with_access(&arbiter, writer_id, &[1], KeyAccess::Shared);
+        let (lock_manager, started_at) = (Arc::default(), Instant::now());
+        let share_key =
+            |writer_id| claim_with_access(&lock_manager, writer_id, &[1], KeyAccess::Shared);
         let hold_key = async |mut claim: KeyClaim| {
             claim.lock_keys(|| Ok::<_, ()>(())).await.unwrap();
             sleep(COMMIT_DURATION).await;
             started_at.elapsed().as_millis() / COMMIT_DURATION.as_millis()
         };
-        let claims =
-            [share_key(1), share_key(2), claim_keys(&arbiter, 3, &[1]), share_key(4), share_key(5)];
+        let claims = [
+            share_key(1),
+            share_key(2),
+            claim_keys(&lock_manager, 3, &[1]),
+            share_key(4),
+            share_key(5),
+        ];
         assert_eq!(join_all(claims.map(hold_key)).await, [1, 1, 2, 3, 3]);
     }
 
     #[test]
     fn waiter_precedes_newer_writes_to_any_of_its_keys() {
-        let arbiter = Arc::default();
-        let mut holder = claim_keys(&arbiter, 1, &[1]);
-        let mut waiter = claim_keys(&arbiter, 2, &[1, 2]);
+        let lock_manager = Arc::default();
+        let mut holder = claim_keys(&lock_manager, 1, &[1]);
+        let mut waiter = claim_keys(&lock_manager, 2, &[1, 2]);
         assert!(try_lock(&mut holder));
         assert!(!try_lock(&mut waiter));
-        assert!(!try_lock(&mut claim_keys(&arbiter, 3, &[2])));
-        assert!(try_lock(&mut claim_keys(&arbiter, 3, &[3])));
+        assert!(!try_lock(&mut claim_keys(&lock_manager, 3, &[2])));
+        assert!(try_lock(&mut claim_keys(&lock_manager, 3, &[3])));
         drop(holder);
         assert!(try_lock(&mut waiter));
     }
 
     #[test]
     fn bulk_write_excludes_only_the_writes_that_share_a_key() {
-        let (arbiter, bulk_keys) = (Arc::default(), Vec::from_iter(0..10_000));
-        let mut holder = claim_keys(&arbiter, 1, &[9_999]);
-        let mut bulk_write = claim_keys(&arbiter, 2, &bulk_keys);
+        let (lock_manager, bulk_keys) = (Arc::default(), Vec::from_iter(0..10_000));
+        let mut holder = claim_keys(&lock_manager, 1, &[9_999]);
+        let mut bulk_write = claim_keys(&lock_manager, 2, &bulk_keys);
         assert!(try_lock(&mut holder) && !try_lock(&mut bulk_write));
         drop(holder);
         assert!(try_lock(&mut bulk_write));
-        assert!(!try_lock(&mut claim_keys(&arbiter, 3, &[5])));
-        assert!(!try_lock(&mut claim_keys(&arbiter, 3, &bulk_keys)));
-        assert!(try_lock(&mut claim_keys(&arbiter, 3, &[10_000])));
+        assert!(!try_lock(&mut claim_keys(&lock_manager, 3, &[5])));
+        assert!(!try_lock(&mut claim_keys(&lock_manager, 3, &bulk_keys)));
+        assert!(try_lock(&mut claim_keys(&lock_manager, 3, &[10_000])));
         drop(bulk_write);
-        assert!(try_lock(&mut claim_keys(&arbiter, 3, &[5])));
+        assert!(try_lock(&mut claim_keys(&lock_manager, 3, &[5])));
     }
 
     #[test]
     fn disjoint_write_does_not_wait_for_a_million_keys() {
-        let arbiter = Arc::default();
-        let mut bulk_write = claim_keys(&arbiter, 1, &Vec::from_iter(0..1_000_000));
+        let lock_manager = Arc::default();
+        let mut bulk_write = claim_keys(&lock_manager, 1, &Vec::from_iter(0..1_000_000));
         assert!(try_lock(&mut bulk_write));
-        assert!(try_lock(&mut claim_keys(&arbiter, 2, &Vec::from_iter(1_000_000..1_050_000))));
+        assert!(try_lock(&mut claim_keys(&lock_manager, 2, &Vec::from_iter(1_000_000..1_050_000))));
     }
 
     #[tokio::test(start_paused = true)]
     async fn retry_of_a_loser_precedes_the_next_write_of_the_winner() {
-        let arbiter = Arc::default();
-        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(BASE_VERSION, None);
-        let mut next_write = claim_keys(&arbiter, 1, &[1]);
+        let lock_manager = Arc::default();
+        claim_keys(&lock_manager, 2, &[1]).reserve_for_retry(BASE_VERSION, None);
+        let mut next_write = claim_keys(&lock_manager, 1, &[1]);
         assert!(!try_lock(&mut next_write));
-        assert_eq!([1, 2].map(|writer_id| arbiter.has_reservation(writer_id)), [false, true]);
-        assert!(try_lock(&mut claim_keys(&arbiter, 2, &[1])));
-        assert!(!arbiter.has_reservation(2));
+        assert_eq!([1, 2].map(|writer_id| lock_manager.has_reservation(writer_id)), [false, true]);
+        assert!(try_lock(&mut claim_keys(&lock_manager, 2, &[1])));
+        assert!(!lock_manager.has_reservation(2));
         assert!(try_lock(&mut next_write));
     }
 
     #[tokio::test(start_paused = true)]
     async fn retry_with_another_key_waits_for_a_newer_write_that_has_locked_it() {
-        let arbiter = Arc::default();
-        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(BASE_VERSION, None);
-        let mut holder = claim_keys(&arbiter, 1, &[2]);
+        let lock_manager = Arc::default();
+        claim_keys(&lock_manager, 2, &[1]).reserve_for_retry(BASE_VERSION, None);
+        let mut holder = claim_keys(&lock_manager, 1, &[2]);
         assert!(try_lock(&mut holder));
-        let mut retry = claim_keys(&arbiter, 2, &[1, 2]);
+        let mut retry = claim_keys(&lock_manager, 2, &[1, 2]);
         assert!(!try_lock(&mut retry));
         drop(holder);
         assert!(try_lock(&mut retry));
@@ -597,21 +608,21 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn retry_that_has_not_seen_the_winner_inherits_no_position() {
-        let arbiter = Arc::default();
-        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(BASE_VERSION.get_next(), None);
-        let mut next_write = claim_keys(&arbiter, 1, &[1]);
+        let lock_manager = Arc::default();
+        claim_keys(&lock_manager, 2, &[1]).reserve_for_retry(BASE_VERSION.get_next(), None);
+        let mut next_write = claim_keys(&lock_manager, 1, &[1]);
         for _ in 0..3 {
             sleep(RESERVATION_TIMEOUT / 2).await;
-            claim_keys(&arbiter, 2, &[1]).reserve_for_retry(BASE_VERSION.get_next(), None);
+            claim_keys(&lock_manager, 2, &[1]).reserve_for_retry(BASE_VERSION.get_next(), None);
         }
         assert!(try_lock(&mut next_write));
     }
 
     #[tokio::test(start_paused = true)]
     async fn reservation_without_a_retry_expires() {
-        let (arbiter, started_at) = (Arc::default(), Instant::now());
-        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(BASE_VERSION, None);
-        let mut next_write = claim_keys(&arbiter, 1, &[1]);
+        let (lock_manager, started_at) = (Arc::default(), Instant::now());
+        claim_keys(&lock_manager, 2, &[1]).reserve_for_retry(BASE_VERSION, None);
+        let mut next_write = claim_keys(&lock_manager, 1, &[1]);
         assert_eq!(next_write.lock_keys(|| Ok::<_, ()>(())).await, Ok(()));
         assert_eq!(started_at.elapsed(), RESERVATION_TIMEOUT);
     }

@@ -3,7 +3,7 @@ handle's `update`, `delete` and `merge_insert` now fail with "Commit result ... 
 leaves an empty version. At e69c5f1 Lance redid all three, and they landed. No data is lost.
 
 Promises: L2, B5, B6; docs/lance.md "Lance 14 is made to redo an update or delete instead".
-Cause: `build_barrier_commit` (pennon-lance/src/barrier.rs) names a fragment that the head lacks, and Lance
+Cause: `build_conflict_commit` (pennon-lance/src/conflict_commit.rs) names a fragment that the head lacks, and Lance
 does not find that Delete in conflict with the edit. It stages the same edit again, which
 `check_fragment_messages` refuses. With --control no version expires.
 """

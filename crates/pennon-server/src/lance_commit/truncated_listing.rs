@@ -6,7 +6,7 @@
 //! commit's translation refuses an edit of a fragment that an omitted version removed.
 //!
 //! `versions()` sends the same request, but reads no manifest until it has its last page, so only a
-//! client that reads manifests between pages gets an abridged listing. In case those reads are
+//! client that reads manifests between pages gets a truncated listing. In case those reads are
 //! another thread's, a second pass after the oldest version lists what the first omitted.
 
 use std::collections::HashSet;
@@ -28,7 +28,7 @@ const MIN_MANIFEST_READ_COUNT: u64 = 64;
 
 /// It travels in the continuation token.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Abridgement {
+pub struct TruncatedListing {
     /// This version and the older ones are never omitted. It is 0 if the client's version is unknown.
     pub known_version: Version,
     /// At least this many of the newest versions are listed.
@@ -51,7 +51,7 @@ fn is_row_write(operation: OperationKind) -> bool {
     matches!(operation, OperationKind::Append | OperationKind::Upsert | OperationKind::Delete)
 }
 
-impl Abridgement {
+impl TruncatedListing {
     pub(super) fn new(
         known_version: Version,
         catch_up_version_count: u64,

@@ -10,16 +10,15 @@
 use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use parking_lot::Mutex;
 use pennon_core::NodeId;
 use pennon_proto::catalog::method;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::{
-    config::DEFAULT_OWNERSHIP_LEASE_MS,
+    config::{DEFAULT_OWNERSHIP_LEASE_MS, MEMBER_REQUEST_TIMEOUT},
     contacts::{Contacts, Link},
-    context::{Context, MEMBER_REQUEST_TIMEOUT},
+    context::Context,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(150);
@@ -30,24 +29,8 @@ const LATENCY_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_CONTACT_AGE: Duration = Duration::from_secs(4);
 /// The time for a relay's own requests, in addition to the time for which it observes the voters.
 const RELAY_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
-const RELAY_PLAN_LIFETIME: Duration = Duration::from_secs(5);
 const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The voter to which this node passes the role as soon as it leads.
-#[derive(Default)]
-pub(crate) struct RelayPlan(Mutex<Option<(NodeId, Instant)>>);
-
-impl RelayPlan {
-    pub fn set_successor(&self, successor_id: NodeId) {
-        *self.0.lock() = Some((successor_id, Instant::now()));
-    }
-
-    fn take_successor(&self) -> Option<NodeId> {
-        let (successor_id, planned_at) = self.0.lock().take()?;
-        (planned_at.elapsed() < RELAY_PLAN_LIFETIME).then_some(successor_id)
-    }
-}
 
 /// The nodes, which may include the leader, that were seen to reach each peer.
 #[derive(Debug, Default)]
@@ -68,7 +51,7 @@ impl Reachability {
     }
 }
 
-pub(crate) async fn watch_for_isolation(context: Arc<Context>) {
+pub(crate) async fn transfer_leadership_if_needed(context: Arc<Context>) {
     let context = &*context;
     relay_leadership(context).await;
     tokio::join!(
