@@ -349,5 +349,9 @@ async fn follow_raft(node: &Arc<NodeState>, raft: &Raft) -> Result<()> {
         _ = run_failure_detector(node, raft) => {}
         _ = maintenance::run_maintenance(node, raft) => {}
     }
-    raft.with_raft_state(|_| ()).await.map_err(|cause| node.fail("continue", cause))
+    // The cause comes from the metrics, since a request that races with the core's end may get no answer.
+    let wait = raft.wait(Some(node.config.get_heartbeat_interval()));
+    let metrics = wait.metrics(|metrics| metrics.running_state.is_err(), "the core's end").await;
+    let running_state = metrics.map_err(|cause| node.fail("continue", cause))?.running_state;
+    running_state.map_err(|cause| node.fail("continue", cause))
 }
