@@ -184,10 +184,11 @@ def require_condition(condition: Callable[[], Any], description: str, timeout_s:
 
 
 class NetworkCluster:
-    """Catalog nodes, three cache nodes and the store simulator, with a proxy on every link."""
+    """Catalog nodes, cache nodes and the store simulator, with a proxy on every link."""
 
     def __init__(self, directory: Path, voter_count: int = 3, catalog: dict[str, Any] | None = None,
-                 cache: dict[str, Any] | None = None, store_latency_ms: Sequence[int] = (5, 20)) -> None:  # fmt: skip
+                 cache: dict[str, Any] | None = None, store_latency_ms: Sequence[int] = (5, 20),
+                 cache_count: int = 3) -> None:  # fmt: skip
         self.directory, self.binary = directory, os.environ["PENNON_BINARY"]
         self.links = SPAWN.RawArray("i", ID_COUNT * ID_COUNT)
         self.store_behavior = {"latency_ms": list(store_latency_ms), "error_rate": 0.001}
@@ -217,7 +218,7 @@ class NetworkCluster:
                 }
             return NetworkNode(node_id, role, config)
 
-        voter_ids, cache_ids = range(1, voter_count + 1), range(11, 14)
+        voter_ids, cache_ids = range(1, voter_count + 1), range(14 - cache_count, 14)
         ports = {node_id: self.reserve_port() for node_id in [*voter_ids, *cache_ids]}
         peers = [
             {"id": each, "address": add_proxy("catalog", ports[each], None, each)}
