@@ -124,9 +124,14 @@ pub async fn list_versions_after(table: &Table, after: Version) -> Result<Vec<Ve
     }
 }
 
-pub fn select_keys(ids: &[u64]) -> RowSelector {
+pub fn select_keys(keys: &[u64]) -> RowSelector {
+    select_multiplied_keys(keys, 1)
+}
+
+/// The keys are the products of `ids` and `key_multiplier`, modulo 2^64, as signed integers.
+pub fn select_multiplied_keys(ids: &[u64], key_multiplier: u64) -> RowSelector {
     let mut keys = KeyList::with_capacity(ids.len());
-    ids.iter().for_each(|&id| keys.push_integer(id));
+    ids.iter().for_each(|id| keys.push_integer(id.wrapping_mul(key_multiplier) as i64));
     RowSelector::Keys(keys)
 }
 

@@ -8,7 +8,7 @@ use std::{cell::Cell, collections::BTreeMap, rc::Rc, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use pennon_client::{Client, ClientOptions, FetchedRows};
-use pennon_core::{KeyList, RowId, Version};
+use pennon_core::{RowId, Version};
 use pennon_proto::service::{RowSelector, VersionSelector};
 use tokio::{runtime::Builder, sync::Semaphore, task::LocalSet};
 
@@ -16,6 +16,7 @@ use crate::{
     Verdict,
     clock::{PreciseTimer, RunClock, get_monotonic_s},
     latency::Latencies,
+    service::select_keys,
 };
 
 const FETCH_ROW_COUNT: usize = 10;
@@ -155,9 +156,7 @@ fn select_rows(ids: &[u64], keys: &[u64]) -> RowSelector {
     if rand::random() {
         return RowSelector::RowIds(ids.iter().copied().map(RowId).collect());
     }
-    let mut list = KeyList::default();
-    keys.iter().for_each(|&key| list.push_integer(key as i64));
-    RowSelector::Keys(list)
+    select_keys(keys)
 }
 
 fn has_ids(rows: &FetchedRows, expected_ids: &[u64]) -> bool {

@@ -64,7 +64,8 @@ impl RowVerifier {
         is_fully_checked: bool,
     ) -> Fingerprint {
         let mut values = self.codecs[columns as usize].iter_columns(row?);
-        if columns == Columns::All && values.next().flatten() != Some(&id.to_le_bytes()) {
+        let key = self.generator.get_key(id).to_le_bytes();
+        if columns == Columns::All && values.next().flatten() != Some(&key) {
             return MALFORMED;
         }
         let mut parts = [[0; 3]; 3];

@@ -7,12 +7,13 @@ use arrow::{
     buffer::{Buffer, OffsetBuffer, ScalarBuffer},
     datatypes::{DataType, Field, Schema, SchemaRef},
 };
+use pennon_proto::service::RowSelector;
 
 use super::{
     Generator,
     random::{GOLDEN_GAMMA, mix_bits},
 };
-use crate::workload::Columns;
+use crate::{service::select_multiplied_keys, workload::Columns};
 
 pub const KEY_COLUMN: &str = "id";
 
@@ -130,6 +131,14 @@ pub(super) fn build_schema(vector_dims: u32) -> SchemaRef {
 }
 
 impl Generator {
+    pub fn get_key(&self, id: u64) -> i64 {
+        id.wrapping_mul(self.workload.data.get_key_multiplier()) as i64
+    }
+
+    pub fn select_keys(&self, ids: &[u64]) -> RowSelector {
+        select_multiplied_keys(ids, self.workload.data.get_key_multiplier())
+    }
+
     /// The columns of a row, indexed by [`Column`].
     #[inline]
     pub fn get_row(&self, table: u32, id: u64, generation: Generation) -> [ColumnValue; 3] {
@@ -166,7 +175,7 @@ impl Generator {
             Arc::new(Float32Array::new(floats, None)),
             None,
         );
-        let keys = Int64Array::from_iter_values(ids.iter().map(|&id| id as i64));
+        let keys = Int64Array::from_iter_values(ids.iter().map(|&id| self.get_key(id)));
         RecordBatch::try_new(
             self.schema.clone(),
             vec![

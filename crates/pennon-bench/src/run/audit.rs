@@ -25,7 +25,7 @@ use crate::{
     check::{AnsweredFetch, RowVerifier, Rule},
     clock::{RunClock, sleep_for},
     generator::{Generator, SCAN_FETCH_ROW_COUNT},
-    service::{list_versions_after, retry_transient, select_keys},
+    service::{list_versions_after, retry_transient},
     workload::Columns,
 };
 
@@ -135,9 +135,10 @@ impl Auditor<'_> {
 
     async fn audit_rows(&self, verifier: &RowVerifier, table: u32, ids: &[u64]) -> Result<()> {
         let handle = &self.tables[table as usize];
-        let rows =
-            retry_transient(|| handle.fetch(VersionSelector::Latest, select_keys(ids), None))
-                .await?;
+        let rows = retry_transient(|| {
+            handle.fetch(VersionSelector::Latest, self.generator.select_keys(ids), None)
+        })
+        .await?;
         let ledger = &mut *self.ledger.lock();
         let (model, now_s) = (&ledger.models[table as usize], self.clock.get_time_s());
         let fetch = AnsweredFetch {

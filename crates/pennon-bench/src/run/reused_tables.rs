@@ -16,7 +16,7 @@ use super::audit::read_head_versions;
 use crate::{
     generator::{Arrivals, CommitPlanner, Generator, Stream},
     protocol::LoadedTable,
-    service::{Endpoint, encode_batch, retry_transient, select_keys},
+    service::{Endpoint, encode_batch, retry_transient},
     workload::{Workload, WorkloadSource},
 };
 
@@ -90,8 +90,9 @@ async fn restore_rows(
     let upserts = loaded_ids
         .chunks(ROWS_PER_COMMIT)
         .map(|ids| WriteOperation::Upsert(encode_batch(generator.build_batch(table, ids, 0))));
-    let deletes =
-        appended_ids.chunks(ROWS_PER_COMMIT).map(|ids| WriteOperation::Delete(select_keys(ids)));
+    let deletes = appended_ids
+        .chunks(ROWS_PER_COMMIT)
+        .map(|ids| WriteOperation::Delete(generator.select_keys(ids)));
     for operation in upserts.chain(deletes) {
         let transaction_id = handle.get_client().create_transaction_id();
         retry_transient(|| handle.write(transaction_id, None, operation.clone())).await?;

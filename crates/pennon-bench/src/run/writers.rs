@@ -14,7 +14,7 @@ use super::ledger::{Attempt, Ledger};
 use crate::{
     clock::{RunClock, sleep_for},
     generator::{Arrivals, CommitPlan, Generator, Stream},
-    service::{Endpoint, encode_batch, select_keys},
+    service::{Endpoint, encode_batch},
     workload::Operation,
 };
 
@@ -120,7 +120,7 @@ impl Writers {
         let operation = match plan.operation {
             Operation::Append => WriteOperation::Append(encode_rows()),
             Operation::Upsert => WriteOperation::Upsert(encode_rows()),
-            Operation::Delete => WriteOperation::Delete(select_keys(&plan.ids)),
+            Operation::Delete => WriteOperation::Delete(self.generator.select_keys(&plan.ids)),
         };
         let create_attempt = || {
             let base_version = ledger.lock().base_versions[plan.table as usize];

@@ -10,7 +10,7 @@ use crate::{
     generator::Generator,
     peers::{PeerClient, PeerReply},
     protocol::{LoadedTable, Target, WorkerSetup},
-    service::{Credentials, Endpoint, retry_transient, select_keys},
+    service::{Credentials, Endpoint, retry_transient, select_multiplied_keys},
     workload::Columns,
 };
 
@@ -25,6 +25,7 @@ pub enum Reader {
         clients: Vec<Vec<Table>>,
         /// To fetch by row id: the rows of a loaded fragment, and each table's first row ids.
         row_id_map: Option<(u64, Vec<Vec<u64>>)>,
+        key_multiplier: u64,
     },
     Peer(PeerClient),
 }
@@ -94,7 +95,8 @@ impl Reader {
             let first_row_ids = tables.iter().map(|table| table.first_row_ids.clone());
             (generator.workload.data.rows_per_fragment, first_row_ids.collect())
         });
-        Ok(Self::Pennon { clients, row_id_map })
+        let key_multiplier = generator.workload.data.get_key_multiplier();
+        Ok(Self::Pennon { clients, row_id_map, key_multiplier })
     }
 
     pub fn count_extra_attempts(&self) -> ExtraAttemptCounts {
@@ -121,9 +123,9 @@ impl Reader {
         columns: Columns,
     ) -> pennon_core::Result<Answer> {
         match self {
-            Self::Pennon { clients, row_id_map } => {
+            Self::Pennon { clients, row_id_map, key_multiplier } => {
                 let rows = match row_id_map {
-                    None => select_keys(ids),
+                    None => select_multiplied_keys(ids, *key_multiplier),
                     Some((fragment_rows, first_row_ids)) => {
                         let first_row_ids = &first_row_ids[table as usize];
                         let translate = |id: &u64| {

@@ -50,6 +50,14 @@ pub struct Data {
     pub text_bytes: WeightedList<IntegerRange>,
     pub metadata_bytes: u16,
     pub rows_per_fragment: u64,
+    pub scattered_keys: bool,
+}
+
+impl Data {
+    /// The primary key of an id is their product, modulo 2^64. The multiplier is odd, so keys are distinct.
+    pub fn get_key_multiplier(&self) -> u64 {
+        if self.scattered_keys { 0x9E37_79B9_7F4A_7C15 } else { 1 }
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -160,6 +168,7 @@ impl Default for Data {
             ),
             metadata_bytes: 128,
             rows_per_fragment: 4096,
+            scattered_keys: false,
         }
     }
 }

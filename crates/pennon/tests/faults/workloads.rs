@@ -103,6 +103,7 @@ async fn bare_server_take_and_unpipelined_reads_return_the_generated_rows() -> R
     for mode in [
         "--peer=bare",
         "--take",
+        "--set=data.scattered_keys=true",
         "--set=read.pipelining=false",
         "--clients=7",
         "--peer=bare --set=read.pipelining=false",
