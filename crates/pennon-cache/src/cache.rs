@@ -3,6 +3,7 @@
 mod admission;
 mod inserts;
 mod loads;
+mod promotion;
 mod record_reads;
 
 use std::collections::HashMap;
@@ -18,6 +19,7 @@ use pennon_core::{Result, ensure, error};
 use self::admission::AdmissionFilter;
 use self::inserts::Revisions;
 use self::loads::Load;
+use self::promotion::{Promotions, run_promotions};
 pub use self::record_reads::{DiskRead, RecordLookup};
 use crate::disk::{DiskTier, ReadPriority};
 use crate::policy::Queue;
@@ -38,6 +40,7 @@ pub struct PageCache {
     /// Otherwise the disk may evict what RAM has room for, so RAM does not rely on its copies.
     is_disk_larger: AtomicBool,
     admission_filter: AdmissionFilter,
+    promotions: Promotions,
     threads: ThreadSupervisor,
     loads: Mutex<HashMap<EntryId, Load>>,
     revisions: Revisions,
@@ -61,7 +64,9 @@ impl PageCache {
         let disk =
             disk.map_err(|cause| error!(Internal, "cannot open the disk tier: {cause}"))??;
         let ram = RamTier::new(memory_bytes as usize, disk.clone(), &threads)?;
+        let (promotions, promoted_keys) = Promotions::new();
         let cache = Arc::new(Self {
+            promotions,
             admission_filter: AdmissionFilter::new(if disk.is_some() { memory_bytes } else { 0 }),
             is_disk_larger: false.into(),
             ram,
@@ -74,6 +79,7 @@ impl PageCache {
         });
         cache.update_memory_limit();
         let weak_cache = Arc::downgrade(&cache);
+        tokio::spawn(run_promotions(weak_cache.clone(), promoted_keys));
         tokio::spawn(async move {
             while weak_cache.upgrade().map(|cache| cache.update_memory_limit()).is_some() {
                 tokio::time::sleep(REFRESH_INTERVAL).await;
@@ -256,5 +262,6 @@ impl PageCache {
         let disk_capacity_bytes = self.disk.as_ref().map_or(0, |disk| disk.get_capacity_bytes());
         self.is_disk_larger.store(disk_capacity_bytes >= self.ram.get_capacity_bytes(), Relaxed);
         self.admission_filter.has_free_memory.store(self.ram.has_free_room(), Relaxed);
+        self.promotions.has_unused_room.store(self.ram.has_unused_room(), Relaxed);
     }
 }

@@ -219,6 +219,9 @@ impl PageCache {
         for repeats in positions.chunk_by(|left, right| requests[*left] == requests[*right]) {
             let (key, index) = requests[repeats[0]];
             let record = run.get_record(index).unwrap_or_default();
+            if !is_scan {
+                self.promotions.record_read(key, record.len());
+            }
             // An empty record is one that the extent lacks, and a later insert may add it.
             if !record.is_empty() && self.admission_filter.count_read((key, index)) {
                 let (id, offsets) = (EntryId::for_record(key, index), [0, record.len() as u32]);

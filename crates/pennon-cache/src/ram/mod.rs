@@ -25,7 +25,7 @@ use crate::threads::ThreadSupervisor;
 use crate::{CacheStatistics, Extent, ExtentKey};
 
 /// The index has one slot, and the ghost table one fingerprint, for this many bytes of budget.
-const BYTES_PER_SLOT: usize = 1024;
+pub(crate) const BYTES_PER_SLOT: usize = 1024;
 const BYTES_PER_GHOST: usize = 4096;
 /// However much is reserved, the tier keeps this many segments.
 const MIN_SEGMENT_COUNT: usize = 8;

@@ -434,3 +434,33 @@ async fn recovered_extents_that_nothing_asks_for_are_not_live_and_are_evicted_fi
     assert!(cache.get_statistics().disk_eviction_count > 0);
     assert_eq!(count_readable_extents(&cache, (0..20).chain(150..320)).await, 190);
 }
+
+#[tokio::test]
+async fn reads_of_narrow_records_fill_unused_ram_with_their_extents() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = build_config(directory.path(), 128 * MIB);
+    let cache = open_cache(&config).await;
+    for number in 0..200 {
+        let extent = Extent::from_chunks(vec![number as u8; 256 << 10].into(), 32);
+        cache.insert_with_backpressure(get_key(number), extent, Normal).await;
+    }
+    cache.flush().await;
+    drop(cache);
+
+    let cache = open_cache(&config).await;
+    let is_promoted = |number| match cache.get_record(get_key(number), 7000) {
+        Lookup::Hit(record) => record == vec![number as u8; 32],
+        _ => false,
+    };
+    for number in 0..4 {
+        assert!(!is_promoted(number));
+        assert!(cache.read_records(&[(get_key(number), 5)]).await[0].is_some());
+        wait_until(|| is_promoted(number)).await;
+    }
+    for number in 4..200 {
+        assert!(cache.read_records(&[(get_key(number), 5)]).await[0].is_some());
+    }
+    let statistics = || cache.get_statistics();
+    wait_until(|| statistics().memory_live_bytes > statistics().memory_capacity_bytes / 2).await;
+    assert_eq!(statistics().memory_eviction_count, 0);
+}
