@@ -52,7 +52,6 @@ def test_range_merges_keep_pins_and_lineage_through_the_loss_of_a_node(tmp_path,
             fragments = remote_table.open_lance().get_fragments()
             return {it.fragment_id for it in fragments if it.physical_rows > APPEND_ROW_COUNT // 2}
 
-        are_merges_late = False
         # The second round merges fragments whose lineage is only in their files.
         for first_step in [1, 101]:
             base_ids = list_large_fragment_ids()
@@ -74,13 +73,10 @@ def test_range_merges_keep_pins_and_lineage_through_the_loss_of_a_node(tmp_path,
                     stack.enter_context(start_node(node))
                 if step % 10 == 0:
                     check_snapshot(table.snapshot(), values, random, key_step)
-            try:
-                wait_until(
-                    lambda ids=base_ids: len(ids & list_large_fragment_ids()) < len(ids) / 2,
-                    "most bases have merged with their overlays",
-                )
-            except TimeoutError:
-                are_merges_late = True
+            wait_until(
+                lambda ids=base_ids: len(ids & list_large_fragment_ids()) < len(ids) / 2,
+                "most bases have merged with their overlays",
+            )
 
         for snapshot, pinned_values in pins:
             check_snapshot(snapshot, pinned_values, random, key_step)
@@ -90,7 +86,5 @@ def test_range_merges_keep_pins_and_lineage_through_the_loss_of_a_node(tmp_path,
         ):
             assert np.array_equal(rows[name], expected[values != DELETED]), name
         assert key_step == 1 or cluster.sum_metric("pennon_forwarded_key_lookups_total") > 0
-        assert are_merges_late or cluster.sum_metric("pennon_lineage_reads_total") > 0
+        assert cluster.sum_metric("pennon_lineage_reads_total") > 0
     shutil.rmtree(tmp_path / "data")
-    if are_merges_late:
-        pytest.xfail("range merges on small nodes can take over 90 s; see docs/known-issues.md")

@@ -9,10 +9,10 @@ use pennon_cache::Admission;
 use pennon_core::{FragmentState, Result, RowId, TableState, Version};
 use pennon_store::Priority;
 
-use super::store_rows::StoreRows;
+use super::{planner::MAX_OUTPUT_ROW_COUNT, row_ranges::MIN_CUT_ROW_COUNT, store_rows::StoreRows};
 use crate::{
     pages::{LoadOptions, LoadUnit, RowReference, RowSource, Schemas},
-    runtime::{MemoryClass, Reservation},
+    runtime::{MemoryBudget, MemoryClass, Reservation},
     tables::{Table, TableRegistry},
 };
 
@@ -31,7 +31,15 @@ const ROW_METADATA_BYTES: usize = 96;
 /// One merge holds at most this share of the pool, as a divisor, so that the large ones leave room
 /// for the merges of small commits.
 const POOL_DIVISOR: usize = 3;
+/// With a lower limit on its rows, a merge of upserted rows would be too small to be cut into ranges.
+const MIN_ROW_LIMIT: u64 = 2 * MIN_CUT_ROW_COUNT as u64;
 const PEER_BUILD_DELAY: Duration = Duration::from_millis(250);
+
+/// The most rows that a merge joins, so that their metadata fits the pool of merges.
+pub fn count_fitting_rows(budget: &MemoryBudget) -> u64 {
+    let row_count = budget.get_max_bytes(MemoryClass::Merge) / ROW_METADATA_BYTES;
+    (row_count as u64).clamp(MIN_ROW_LIMIT, MAX_OUTPUT_ROW_COUNT)
+}
 
 pub struct SourceRow {
     pub row_id: RowId,

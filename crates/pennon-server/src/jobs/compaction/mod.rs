@@ -415,6 +415,7 @@ impl Scheduler {
             min_source_count: self.get_min_source_count(),
             max_source_count: self.schedules[&state.table_id].max_source_count,
             max_output_bytes,
+            max_row_count: chunks::count_fitting_rows(&self.compactor.runtime.memory),
         };
         // A large source that must wait does not hold up the small ones behind it.
         std::iter::from_fn(|| planner.take_plan(limits))

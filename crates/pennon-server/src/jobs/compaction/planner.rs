@@ -13,11 +13,11 @@ use crate::tables::estimate_merge_work_bytes;
 /// Otherwise a few edits would let all fragments of a table fit an output at the same time.
 const GROWTH_FACTOR: u64 = 12;
 /// A merge that nothing forces waits for at least this many sources, to share its fixed cost, unless
-/// the output reaches `MIN_OUTPUT_BYTES`.
+/// the output reaches `MIN_OUTPUT_BYTES` or half of the limit on its rows.
 pub const MIN_SOURCE_COUNT: usize = 32;
 const MIN_OUTPUT_BYTES: u64 = 4 << 20;
 pub const MAX_SOURCE_COUNT: usize = 4096;
-const MAX_OUTPUT_ROW_COUNT: u64 = 1 << 20;
+pub const MAX_OUTPUT_ROW_COUNT: u64 = 1 << 20;
 /// An output is cached beside its sources until they are dropped, so it is at most this share of
 /// the node's cache, as a divisor. That is also the size of a shard.
 const CACHE_DIVISOR: u64 = 32;
@@ -55,7 +55,7 @@ const SAMPLED_RANGE_COUNT: usize = 64;
 pub struct CompactionPlan {
     pub sources: Vec<FragmentState>,
     pub estimated_bytes: u64,
-    /// Whether a source has so many deleted, unsorted or scattered rows that it must be rewritten.
+    /// Whether the sources have so many deleted, unsorted or scattered rows that they must be rewritten.
     pub reclaims_space: bool,
 }
 
@@ -79,6 +79,7 @@ pub struct PlanLimits {
     pub min_source_count: usize,
     pub max_source_count: usize,
     pub max_output_bytes: u64,
+    pub max_row_count: u64,
 }
 
 struct Candidate<'a> {
@@ -214,7 +215,9 @@ pub fn create_planner<'a, G: Ord + Clone>(
         if ranges
             .is_cut_due(class, cuttable_states.map(|it| u64::from(it.get_live_row_count())).sum())
         {
-            candidates.iter_mut().for_each(|it| it.is_forced |= can_cut(it));
+            for candidate in candidates.iter_mut().filter(|it| can_cut(it)) {
+                (candidate.is_forced, candidate.is_sparse) = (true, true);
+            }
         }
         // Small commits merge in their order, so that consecutive row ids stay together.
         candidates.sort_by_key(|candidate| {
@@ -260,7 +263,8 @@ fn plan_range_merge(candidates: &[Candidate], limits: PlanLimits) -> CompactionP
         row_count += u64::from(it.state.get_live_row_count());
         row_count <= max_row_count
     });
-    CompactionPlan::from_candidates(&candidates[..fitting_candidates.count().max(2)])
+    let plan = CompactionPlan::from_candidates(&candidates[..fitting_candidates.count().max(2)]);
+    CompactionPlan { reclaims_space: true, ..plan }
 }
 
 /// The shard whose primary merges `fragment`, with others of that shard alone. `None` for the
@@ -284,7 +288,7 @@ fn select_by_hash(range: Range<f64>, id: u64) -> f64 {
 
 fn take_group_plan(
     candidates: &mut Vec<Candidate>,
-    PlanLimits { min_source_count, max_source_count, max_output_bytes }: PlanLimits,
+    PlanLimits { min_source_count, max_source_count, max_output_bytes, max_row_count }: PlanLimits,
 ) -> Option<CompactionPlan> {
     // The longest prefix that fits the output and is worth writing.
     let mut best_prefix = None;
@@ -292,12 +296,13 @@ fn take_group_plan(
     for (index, candidate) in candidates.iter().enumerate().take(max_source_count) {
         total_bytes += candidate.live_bytes;
         total_row_count += u64::from(candidate.state.get_live_row_count());
-        if index > 0 && (total_bytes > max_output_bytes || total_row_count > MAX_OUTPUT_ROW_COUNT) {
+        if index > 0 && (total_bytes > max_output_bytes || total_row_count > max_row_count) {
             break;
         }
         let is_due = candidates[0].is_forced
             || index + 1 >= min_source_count.min(max_source_count)
-            || total_bytes >= MIN_OUTPUT_BYTES;
+            || total_bytes >= MIN_OUTPUT_BYTES
+            || total_row_count >= max_row_count / 2;
         if is_due
             && (candidate.is_required() || candidate.size_bytes * GROWTH_FACTOR <= total_bytes)
         {
@@ -361,6 +366,7 @@ mod tests {
             min_source_count: MIN_SOURCE_COUNT,
             max_source_count: MAX_SOURCE_COUNT,
             max_output_bytes: 128 << 20,
+            max_row_count: MAX_OUTPUT_ROW_COUNT,
         };
         let plan = create_planner(table, &RowRanges::new(table), |_| false, |_| (), now_ms, false)
             .take_plan(limits);
@@ -419,6 +425,7 @@ mod tests {
                 min_source_count: MIN_SOURCE_COUNT,
                 max_source_count: MAX_SOURCE_COUNT,
                 max_output_bytes: planner.compute_max_output_bytes(cache_gib << 30),
+                max_row_count: MAX_OUTPUT_ROW_COUNT,
             });
             assert_eq!(plan.map_or(0, |plan| plan.sources.len()), expected_count);
         }
@@ -445,6 +452,7 @@ mod tests {
                 min_source_count: 32,
                 max_source_count: MAX_SOURCE_COUNT,
                 max_output_bytes: 128 << 20,
+                max_row_count: MAX_OUTPUT_ROW_COUNT,
             };
             let mut planner =
                 create_planner(&table, &RowRanges::new(&table), |_| false, |_| (), 0, false);

@@ -1,6 +1,6 @@
 //! Plays random edits and every planned merge on one table of narrow rows, through the leader's rules.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pennon_core::*;
@@ -8,9 +8,13 @@ use pennon_index::RowIndex;
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::index::sample};
 
 use super::{
-    planner::{MAX_SOURCE_COUNT, MIN_SOURCE_COUNT, PlanLimits, create_planner, find_merging_shard},
+    cold_queue::{Urgency, get_urgency},
+    planner::{
+        MAX_OUTPUT_ROW_COUNT, MAX_SOURCE_COUNT, MIN_SOURCE_COUNT, PlanLimits, create_planner,
+        find_merging_shard,
+    },
     rewrite::{cut_outputs, list_source_rows},
-    row_ranges::RowRanges,
+    row_ranges::{RangeClass, RowRanges},
 };
 
 const ROW_BYTES: u64 = 16;
@@ -92,10 +96,16 @@ impl Model {
             min_source_count: MIN_SOURCE_COUNT,
             max_source_count: MAX_SOURCE_COUNT,
             max_output_bytes: 8 << 20,
+            max_row_count: MAX_OUTPUT_ROW_COUNT,
         };
         let plan =
             create_planner(&state, &ranges, |_| false, find_shard, 0, false).take_plan(limits);
         let Some(plan) = plan else { return false };
+        let is_base =
+            |it: &FragmentState| ranges.classify_fragment(&it.fragment) == RangeClass::Base;
+        if is_base(&plan.sources[0]) && !plan.sources.iter().all(is_base) {
+            assert_ne!(get_urgency(&plan, Duration::ZERO), Urgency::Deferred);
+        }
         let rows = list_source_rows(&plan.sources);
         self.merged_row_count += rows.len() as u64;
         let outputs = cut_outputs(&state, &plan, &rows, Some(&self.placement)).into_iter();
