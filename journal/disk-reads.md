@@ -211,7 +211,7 @@ In every collapsed run, of both commits, the RPC threads woke 23 to 44 times a m
 tags, which the three nodes share. In an overloaded run on a busy machine, RPC threads were found asleep in `blk_mq_get_tag`: a submission blocks when no tag is free. The rest is inferred.
 The blocked thread reaps nothing and counts as busy, so the pool adds threads, each with a ring of 256 reads, and the device is notified for a few reads at a time.
 
-The next step is one limit for a node's reads in the device, below its `nr_requests`, with the others queued in the process. It was not built.
+[Read threads](#read-threads) remove the blocking.
 
 ## Fewer reads through admission
 
@@ -236,3 +236,25 @@ On an otherwise idle 32-core EPYC VM, without link-time optimization. Latencies 
 | `9b52a25b` | Infinite, infinite, 12.0 | 2,579, 14,792, 0 | 4,273, 3,735, 4,704 |
 
 Each passes one of three runs, so the shorter polls did not remove the collapse.
+
+## Read threads
+
+io_uring's attempt without waiting does not cover the block layer's tags, so no flag makes a submission safe. An RPC thread now submits only while its node has at most 64 unfinished reads.
+Beyond that it passes them to a `cache-read` thread, which keeps 64 in the device and refills 16 at a time. fio reached the device's rate at that depth: 29,000 reads a second at 16, 79,000 at 32, and 83,000 to 103,000
+from 64 to 512.
+
+| Option | Result |
+|---|---|
+| One limit for the node, with each RPC thread queueing its own reads | Not built. A polling thread refills once a millisecond, so 64 reads would cap an NVMe device at 64,000 a second |
+| `IOSQE_ASYNC` | Not built: a kernel worker wakes for each read |
+| A queue of 7 ms instead of 30 in an overload, until 400 ms pass without a refusal | **Failed.** At 30,000 fetches/s, which the device can serve, bursts kept causing refusals: 7,520 fetches failed, against none before |
+| The same, with a limit that grows by half after each 50 ms in which the device's queue was under half full | Chosen |
+
+`disk-tier.toml` with `data.rows=400000 data.tables=300 cache.ram_ratio=0.12 warmup_s=2 duration_s=7 write.rate=100`, on 8 cores of a Xeon VM whose other cores and disk were busy. One run each:
+
+| Offered fetches/s | Build | Answered | p50 and p99 of the answered (ms) | RPC threads running, and waiting for a core | Fetches a CPU-second |
+|---|---|---|---|---|---|
+| 30,000 | 578133bc | All | 3.5, 6.9 | 2.4, 0.5 | 8,723 |
+| | Read threads | All | 3.9, 7.4 | 2.5, 0.4 | 8,456 |
+| 45,000 | 578133bc | 30,473 | 63, 266 | 4.2, 6.0 | 5,804 |
+| | Read threads | 37,691 | 9.2, 55 | 2.6, 1.7 | 8,884 |

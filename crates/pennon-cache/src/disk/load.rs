@@ -2,8 +2,8 @@
 //!
 //! A burst or one stall of the device is queued. Once even the fastest read has been slow for
 //! `SUSTAINED_WINDOW_COUNT` windows, the queue is limited to what the device completes in
-//! `TARGET_DELAY`. It stays limited until the mean read is fast: a ring with few reads is fast again
-//! as soon as the limit applies, while the others are still saturated.
+//! `TARGET_DELAY`, so that the admitted fetches meet their latency limit. The limit grows after each
+//! window in which the device ran out of reads: the refusals were then due to bursts, not to overload.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -16,7 +16,9 @@ use crate::DelayCounter;
 const WINDOW: Duration = Duration::from_millis(50);
 const SUSTAINED_WINDOW_COUNT: u8 = 8;
 const MIN_SLOW_LATENCY: Duration = Duration::from_millis(10);
-const TARGET_DELAY: Duration = Duration::from_millis(30);
+const TARGET_DELAY: Duration = Duration::from_millis(7);
+/// A lowered limit changes by this factor after each window.
+const LIMIT_FACTOR: f64 = 1.5;
 /// Enough to saturate a device.
 const MIN_PENDING_LIMIT: u64 = 128;
 const MAX_PENDING_LIMIT: u64 = 4096;
@@ -27,23 +29,16 @@ struct Window {
     started_at: Instant,
     completed_count: u64,
     min_latency: Duration,
-    /// The sum over the completed reads.
-    total_latency: Duration,
+    /// Whether a batch has completed while the device's queue was not full.
+    has_drained: bool,
     /// The consecutive slow windows before this one, up to `SUSTAINED_WINDOW_COUNT`.
     slow_window_count: u8,
 }
 
 impl Window {
     fn new(started_at: Instant, slow_window_count: u8) -> Self {
-        let (min_latency, total_latency) = (Duration::MAX, Duration::ZERO);
-        Self { started_at, completed_count: 0, min_latency, total_latency, slow_window_count }
-    }
-
-    fn is_slow(&self) -> bool {
-        match self.slow_window_count {
-            ..SUSTAINED_WINDOW_COUNT => self.min_latency > MIN_SLOW_LATENCY,
-            _ => self.total_latency > MIN_SLOW_LATENCY * self.completed_count as u32,
-        }
+        let (min_latency, has_drained) = (Duration::MAX, false);
+        Self { started_at, completed_count: 0, min_latency, has_drained, slow_window_count }
     }
 }
 
@@ -92,28 +87,29 @@ impl<'a> PendingReads<'a> {
         self.load.start_permits.acquire_many(permit_count).await.ok()
     }
 
-    pub fn complete_reads(self, now: Instant) {
+    pub fn complete_reads(self, now: Instant, is_device_full: bool) {
         let mut window = self.load.window.lock();
         window.completed_count += self.read_count;
         let (latency, duration) = (now - self.started_at, now - window.started_at);
         self.load.delays.record_delay(latency);
         self.load.latencies.record(latency);
         window.min_latency = window.min_latency.min(latency);
-        window.total_latency += latency * self.read_count as u32;
+        window.has_drained |= !is_device_full;
         if duration < WINDOW {
             return;
         }
-        let slow_window_count = match window.is_slow() {
+        let slow_window_count = match window.min_latency > MIN_SLOW_LATENCY {
             true => SUSTAINED_WINDOW_COUNT.min(window.slow_window_count + 1),
             false => 0,
         };
-        let pending_limit = if slow_window_count == SUSTAINED_WINDOW_COUNT {
-            (window.completed_count as f64 * TARGET_DELAY.div_duration_f64(duration)) as u64
-        } else {
-            MAX_PENDING_LIMIT
+        let target = window.completed_count as f64 * TARGET_DELAY.div_duration_f64(duration);
+        let limit = match self.load.pending_limit.load(Relaxed) {
+            limit if window.has_drained => (limit as f64 * LIMIT_FACTOR) as u64,
+            _ if slow_window_count == SUSTAINED_WINDOW_COUNT => target as u64,
+            MAX_PENDING_LIMIT => MAX_PENDING_LIMIT,
+            limit => target.max(limit as f64 / LIMIT_FACTOR) as u64,
         };
-        let pending_limit = pending_limit.clamp(MIN_PENDING_LIMIT, MAX_PENDING_LIMIT);
-        self.load.pending_limit.store(pending_limit, Relaxed);
+        self.load.pending_limit.store(limit.clamp(MIN_PENDING_LIMIT, MAX_PENDING_LIMIT), Relaxed);
         *window = Window::new(now, slow_window_count);
     }
 }
@@ -139,7 +135,7 @@ mod tests {
         let complete_reads = |times_ms: Range<u64>, latency_ms: u64| {
             for time_ms in times_ms {
                 load.add_reads(50, get_time(time_ms - latency_ms))
-                    .complete_reads(get_time(time_ms));
+                    .complete_reads(get_time(time_ms), latency_ms > 1);
             }
         };
         let is_overloaded = |pending_count| {
@@ -157,10 +153,23 @@ mod tests {
         complete_reads(400..700, 20);
         assert!(!is_overloaded(MAX_PENDING_LIMIT - 1));
         complete_reads(700..900, 20);
-        assert!(!is_overloaded(1470) && is_overloaded(1530));
+        assert!(!is_overloaded(340) && is_overloaded(360));
+        complete_reads(900..1500, 7);
+        assert!(!is_overloaded(340) && is_overloaded(360));
 
-        complete_reads(900..960, 1);
+        complete_reads(1500..1900, 1);
         assert!(!is_overloaded(MAX_PENDING_LIMIT - 1));
+    }
+
+    #[test]
+    fn slow_callers_do_not_lower_the_limit_of_a_device_with_room() {
+        let started_at = Instant::now();
+        let load = ReadLoad::new(started_at);
+        let get_time = |time_ms| started_at + Duration::from_millis(time_ms);
+        for time_ms in 30..1000 {
+            load.add_reads(2, get_time(time_ms - 30)).complete_reads(get_time(time_ms), false);
+        }
+        assert_eq!(load.pending_limit.load(Relaxed), MAX_PENDING_LIMIT);
     }
 
     #[test]
@@ -169,9 +178,9 @@ mod tests {
         let load = ReadLoad::new(started_at);
         let get_time = |time_ms| started_at + Duration::from_millis(time_ms);
         for time_ms in 30..1000 {
-            load.add_reads(20, get_time(time_ms - 30)).complete_reads(get_time(time_ms));
+            load.add_reads(20, get_time(time_ms - 30)).complete_reads(get_time(time_ms), true);
             if time_ms > 500 {
-                load.add_reads(1, get_time(time_ms - 2)).complete_reads(get_time(time_ms));
+                load.add_reads(1, get_time(time_ms - 2)).complete_reads(get_time(time_ms), true);
                 let _reads = load.add_reads(700, started_at);
                 assert!(load.is_overloaded(), "the limit was lifted at {time_ms} ms");
             }

@@ -7,11 +7,10 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Condvar, Mutex};
-use tokio::sync::oneshot;
 
 use super::device::Device;
 use super::format::PAGE_BYTES;
-use super::reader::{Batch, PageRead};
+use super::reader::{Batch, BatchReply, PageRead};
 use crate::threads::ThreadSupervisor;
 
 /// A larger read is split, so that the reads behind it in the device wait for only a part.
@@ -20,16 +19,16 @@ const MAX_REQUEST_PAGE_COUNT: usize = 64;
 /// Replies when its last read drops it.
 struct PendingBatch {
     finished_reads: Mutex<Vec<(usize, PageRead)>>,
-    reply: Option<oneshot::Sender<Vec<PageRead>>>,
+    reply: Option<BatchReply>,
 }
 
 impl Drop for PendingBatch {
     fn drop(&mut self) {
         let mut reads = std::mem::take(self.finished_reads.get_mut());
         reads.sort_unstable_by_key(|(position, _)| *position);
-        self.reply
-            .take()
-            .map(|reply| reply.send(reads.into_iter().map(|(_, read)| read).collect()));
+        if let Some(reply) = self.reply.take() {
+            reply.send_reads(reads.into_iter().map(|(_, read)| read).collect());
+        }
     }
 }
 

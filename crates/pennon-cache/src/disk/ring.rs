@@ -1,7 +1,9 @@
 //! An io_uring that a task of a single-threaded runtime drives.
 //!
 //! The task runs after the others that are ready, so one system call submits all their reads, and
-//! no other thread is woken. See journal/disk-reads.md.
+//! no other thread is woken. But a submission blocks while the kernel has no free request for the
+//! device, so the ring of a runtime submits only while the node has few unfinished reads. It passes
+//! the others to the ring of a read thread, which has no other work. See journal/disk-reads.md.
 //!
 //! Soundness: the ring owns each buffer from its submission until its completion.
 
@@ -9,7 +11,7 @@ use std::collections::{HashMap, VecDeque};
 use std::future::poll_fn;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::task::Poll;
 
 use io_uring::{EnterFlags, IoUring, opcode, squeue, types};
@@ -19,9 +21,14 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use super::buffers::BufferPool;
 use super::device::Device;
 use super::format::PAGE_BYTES;
-use super::reader::Batch;
+use super::reader::{Batch, Overflow};
 
-const RING_DEPTH: u32 = 256;
+/// The reads that all runtimes together, or one read thread, keep in the device. It saturates an SSD,
+/// and Linux has at least as many requests for one.
+pub(super) const MAX_DEVICE_READ_COUNT: usize = 64;
+const RING_DEPTH: u32 = MAX_DEVICE_READ_COUNT as u32;
+/// A read thread with a backlog waits for this many completions, which then share a submission.
+const REFILL_READ_COUNT: u32 = RING_DEPTH / 4;
 
 pub(super) struct Ring {
     ring: IoUring,
@@ -36,11 +43,17 @@ pub(super) struct Ring {
     next_batch_id: u32,
     unsubmitted_reads: VecDeque<squeue::Entry>,
     in_flight_count: u32,
+    /// `None` on a read thread.
+    overflow: Option<Overflow>,
 }
 
 impl Ring {
     /// Only the calling thread may use the ring.
-    pub fn new(device: Arc<Device>, buffers: &Arc<BufferPool>) -> io::Result<Self> {
+    pub fn new(
+        device: Arc<Device>,
+        buffers: &Arc<BufferPool>,
+        overflow: Option<Overflow>,
+    ) -> io::Result<Self> {
         // Deferred completions do not interrupt the thread. They need Linux 6.1.
         let mut builder = IoUring::builder();
         builder.setup_single_issuer().setup_defer_taskrun();
@@ -65,6 +78,7 @@ impl Ring {
             next_batch_id: 0,
             unsubmitted_reads: VecDeque::new(),
             in_flight_count: 0,
+            overflow,
         })
     }
 
@@ -75,26 +89,54 @@ impl Ring {
     ) -> io::Result<()> {
         let mut is_closed = false;
         while !(is_closed && self.batches.is_empty()) {
-            tokio::select! {
+            let first_batch = tokio::select! {
                 biased;
                 readiness = self.completions.readable() => {
                     readiness?.clear_ready();
                     move_to_end_of_run_queue().await;
+                    None
                 }
-                batch = receiver.recv(), if !is_closed => match batch {
-                    Some(batch) => self.add_batch(batch),
-                    None => is_closed = true,
-                },
+                batch = receiver.recv(), if !is_closed => {
+                    is_closed = batch.is_none();
+                    batch
+                }
+            };
+            // Completed reads count as unfinished until they are collected.
+            if self.in_flight_count > 0 && self.get_overflow().is_some() {
+                self.submit_reads()?;
+                self.complete_reads();
             }
-            while let Ok(batch) = receiver.try_recv() {
-                self.add_batch(batch);
-            }
-            while self.has_work() {
+            first_batch.into_iter().for_each(|batch| self.route_batch(batch));
+            loop {
+                while let Ok(batch) = receiver.try_recv() {
+                    self.route_batch(batch);
+                }
+                if !self.has_work() {
+                    break;
+                }
                 self.submit_reads()?;
                 self.complete_reads();
             }
         }
         Ok(())
+    }
+
+    /// `None` while this ring may submit new reads.
+    fn get_overflow(&self) -> Option<&Overflow> {
+        (self.overflow.as_ref())
+            .filter(|it| it.unfinished_count.load(Relaxed) > MAX_DEVICE_READ_COUNT)
+    }
+
+    fn route_batch(&mut self, batch: Batch) {
+        let result = match self.get_overflow() {
+            Some(overflow) => overflow.sender.send(batch).map_err(|error| error.0),
+            None => Err(batch),
+        };
+        result.unwrap_or_else(|batch| self.add_batch(batch));
+    }
+
+    fn must_refill(&self) -> bool {
+        self.overflow.is_none() && !self.unsubmitted_reads.is_empty()
     }
 
     fn add_batch(&mut self, mut batch: Batch) {
@@ -128,9 +170,11 @@ impl Ring {
         }
         let read_count = queue.len() as u32;
         drop(queue);
+        let wait_count = if self.must_refill() { REFILL_READ_COUNT } else { 0 };
         let (submitter, flags) = (self.ring.submitter(), EnterFlags::GETEVENTS.bits());
         // SAFETY: the call takes no argument pointer.
-        let result = unsafe { submitter.enter::<libc::sigset_t>(read_count, 0, flags, None) };
+        let result =
+            unsafe { submitter.enter::<libc::sigset_t>(read_count, wait_count, flags, None) };
         let is_transient = |cause: &io::Error| {
             matches!(cause.raw_os_error(), Some(libc::EINTR | libc::EAGAIN | libc::EBUSY))
         };
@@ -141,7 +185,8 @@ impl Ring {
     }
 
     fn has_work(&mut self) -> bool {
-        (self.in_flight_count < RING_DEPTH && !self.unsubmitted_reads.is_empty())
+        self.must_refill()
+            || (self.in_flight_count < RING_DEPTH && !self.unsubmitted_reads.is_empty())
             || !self.ring.submission().is_empty()
             || (self.in_flight_count > 0 && self.has_completions())
     }
@@ -167,7 +212,7 @@ impl Ring {
             if *pending_count == 0
                 && let Some((batch, _)) = self.batches.remove(&batch_id)
             {
-                let _ = batch.reply.send(batch.reads);
+                batch.reply.send_reads(batch.reads);
             }
         }
     }

@@ -205,7 +205,7 @@ impl DiskTier {
             }
             let reads = self.read_pages(self.prepare_reads(runs, attempt == 0), priority).await;
             if let Some(pending_reads) = pending_reads {
-                pending_reads.complete_reads(Instant::now());
+                pending_reads.complete_reads(Instant::now(), self.reader.is_device_full());
             }
             for (run, read) in runs.iter_mut().filter(is_stored).zip(reads) {
                 self.verify_run(run, read, priority);
