@@ -24,6 +24,12 @@ def run_tool(*command: Any, **options: Any) -> str:
     return result.stdout
 
 
+def check_queries(queries: list[str], directory: Path) -> None:
+    rules = [{"record": f"panel_{index}", "expr": query} for index, query in enumerate(queries)]
+    (directory / "rules.yml").write_text(json.dumps({"groups": [{"name": "a", "rules": rules}]}))
+    run_tool("promtool", "check", "rules", directory / "rules.yml")
+
+
 def test_alerts_and_dashboard_use_documented_metrics() -> None:
     reference = (REPOSITORY_ROOT / "docs/metrics.md").read_text()
     text = "".join(path.read_text() for path in MONITORING_DIRECTORY.iterdir())
@@ -37,9 +43,7 @@ def test_promtool_accepts_the_alerts_and_the_queries_of_the_dashboard(tmp_path: 
     panels = json.loads((MONITORING_DIRECTORY / "dashboard.json").read_text())["panels"]
     queries = [target["expr"] for panel in panels for target in panel["targets"]]
     queries = [query.replace("$__rate_interval", "1m") for query in queries]
-    rules = [{"record": f"panel_{index}", "expr": query} for index, query in enumerate(queries)]
-    (tmp_path / "rules.yml").write_text(json.dumps({"groups": [{"name": "a", "rules": rules}]}))
-    run_tool("promtool", "check", "rules", tmp_path / "rules.yml")
+    check_queries(queries, tmp_path)
 
 
 @pytest.mark.parametrize("encryption", ["tlsSecretName=t", "allowPlaintext=true"])

@@ -22,7 +22,7 @@ Ids are checked, and days are converted as integers.
 ## Tests
 
 The cases `exceptions_without_kind`, `uuid4_transaction_id`, `numpy_date_refused` and
-`clients_doc_example_fails`, and `test_numpy_days_are_stored_exactly_or_refused`.
+`test_examples_of_page_run`, and `test_numpy_days_are_stored_exactly_or_refused`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ pub struct CapacityArguments {
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..))]
     seeds: u64,
     #[command(flatten)]
-    workload: WorkloadArguments,
+    pub workload: WorkloadArguments,
 }
 
 #[derive(Serialize)]

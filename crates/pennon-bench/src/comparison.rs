@@ -57,7 +57,7 @@ pub struct ComparisonArguments {
     #[arg(long, default_value_t = 1)]
     repeats: usize,
     #[command(flatten)]
-    workload: WorkloadArguments,
+    pub workload: WorkloadArguments,
 }
 
 #[derive(Serialize)]

@@ -131,6 +131,14 @@ pub fn run_command(command: BenchCommand) -> Result<ExitCode> {
 
 async fn execute_command(command: BenchCommand) -> Result<Verdict> {
     match command {
+        BenchCommand::Run(RunArguments { workload, .. })
+        | BenchCommand::Capacity(capacity::CapacityArguments { workload, .. })
+        | BenchCommand::Peers(comparison::ComparisonArguments { workload, .. })
+        | BenchCommand::Overload(overload::OverloadArguments { workload, .. })
+            if workload.dry_run =>
+        {
+            workload.check_workload().map(|()| Verdict::Passed)
+        }
         BenchCommand::Run(arguments) => {
             let report = arguments.workload.run_workload().await?;
             println!("{report}");

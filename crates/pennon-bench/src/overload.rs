@@ -20,7 +20,7 @@ pub struct OverloadArguments {
     #[arg(long, value_name = "RATE")]
     capacity: f64,
     #[command(flatten)]
-    workload: WorkloadArguments,
+    pub workload: WorkloadArguments,
 }
 
 pub async fn measure_overload(arguments: &OverloadArguments) -> Result<Verdict> {

@@ -37,6 +37,9 @@ pub struct WorkloadArguments {
     /// Writes the report as JSON
     #[arg(long, value_name = "OUT")]
     pub json: Option<PathBuf>,
+    /// Checks the workload and the flags, and starts nothing
+    #[arg(long)]
+    pub dry_run: bool,
     /// Worker processes that send the fetches [default: derived from the rate]
     #[arg(long, value_name = "COUNT")]
     pub workers: Option<usize>,
@@ -107,6 +110,10 @@ impl WorkloadArguments {
             .or(workload.cluster.cache_nodes)
             .unwrap_or(counts.fold(sizing::count_servers(workload), usize::max))
             .max(1)
+    }
+
+    pub fn check_workload(&self) -> Result<()> {
+        self.check_mode(&self.read_source()?.parse_workload()?)
     }
 
     fn check_mode(&self, workload: &Workload) -> Result<()> {

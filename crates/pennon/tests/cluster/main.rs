@@ -5,6 +5,7 @@ mod configuration;
 mod failover;
 mod fixture;
 mod key_shards;
+mod manual;
 mod sessions;
 mod shards;
 mod uploads;
