@@ -17,7 +17,6 @@ from cluster import BINARY, REPOSITORY_ROOT
 CASES_DIRECTORY = Path(__file__).parent / "cases"
 DURATIONS_PATH = CASES_DIRECTORY / "durations.txt"
 TIMEOUT_S = 900
-BINARY_VARIABLES = {"minio": "PENNON_TEST_MINIO", "released-binary": "PENNON_RELEASED_BINARY"}
 
 
 class BrokenPromiseError(Exception):
@@ -98,9 +97,8 @@ def test_case(path, request):
     if "# needs: cluster\n" in path.read_text():
         cluster = request.getfixturevalue("private_cluster")
         variables = {"PENNON_URL": cluster.url, "PENNON_API_KEY": cluster.api_key}
-    for requirement, variable in BINARY_VARIABLES.items():
-        if f"# needs: {requirement}\n" in path.read_text() and variable not in os.environ:
-            pytest.skip(f"{variable} is not set")
+    if "# needs: minio\n" in path.read_text() and "PENNON_TEST_MINIO" not in os.environ:
+        pytest.skip("PENNON_TEST_MINIO is not set")
     exit_status, output = run_case(path, variables)
     print(output)
     if exit_status == FAILURE_EXIT_STATUS:

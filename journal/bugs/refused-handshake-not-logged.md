@@ -8,6 +8,6 @@ advised a forced admission.
 **Fix.** The voter logs a peer's `Unsupported` refusal once, which names both versions, and its waiting reason
 starts with those peers.
 
-**Tests.** The case `voter_omits_cause_of_refused_handshake`, which needs the binary of 16d2364.
+**Tests.** The case `voter_omits_cause_of_refused_handshake`, with the recorded refusal of 16d2364.
 
 **Cost.** None.

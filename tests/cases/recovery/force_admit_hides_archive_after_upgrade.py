@@ -1,4 +1,3 @@
-# needs: released-binary
 """A forced admission hides the archive if 16d2364 started the interrupted restore.
 
 Trigger: the voters of 16d2364 are killed after a restore's takeover of the bucket. After the upgrade
@@ -8,29 +7,30 @@ Broken promise: O2, O7 and catalog-operations (Forcing admission: it finishes su
 Cause: that release's restore logs `ReserveArchiveObject` first, so `record_earlier_archive` never
 sets `earlier_object_id`, and `find_newer_object_id` lists only above the reservation.
 `recover_state` has `has_pending_restore` but no object id, and goes on to `FinishEpoch`.
-`--control` forces no voter. `PENNON_RELEASED_BINARY` is the binary of 16d2364.
+`--control` forces no voter.
 """
 
-import os
 import sys
 import time
 
 import pyarrow as pa
-from support.deployment import Deployment
 from support.exit_status import FAILURE_EXIT_STATUS
-from support.harness import BINARY
+from support.recorded_release import UpgradedDeployment
 from support.takeover import interrupt_restore_after_takeover
 
-RELEASED_BINARY = os.environ["PENNON_RELEASED_BINARY"]
 SETTINGS = {"ownership_lease_ms": 3000}
 
-with Deployment(3, 1, SETTINGS, latency_ms=(1, 3), binary=RELEASED_BINARY) as cluster:
+
+def interrupt_takeover():
+    cluster.create_cluster()
     cluster.post("table/t/create", pa.table({"id": [1]})).raise_for_status()
     cluster.require_command("archive")
     cluster.recreate_cluster()
     interrupt_restore_after_takeover(cluster)
-    cluster.stop(*cluster.caches)
-    cluster.binary = BINARY
+
+
+with UpgradedDeployment(3, 1, SETTINGS, latency_ms=(1, 3)) as cluster:
+    cluster.run_released_step(interrupt_takeover)
     cluster.start(*cluster.voters, *cluster.caches)
     cluster.require_ready()
     cluster.stop(*cluster.voters)
