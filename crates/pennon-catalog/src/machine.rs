@@ -9,11 +9,12 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use parking_lot::Mutex;
 use pennon_core::{
-    Result,
+    Result, TableId, TablePlacement,
     encoding::{append_value, encode_value},
-    error,
+    error, prefetch_value,
     stored_format::FormatVersion,
 };
+use pennon_proto::catalog::FeedEvent;
 use pennon_raft::{SnapshotWriter, StateMachine};
 use serde::Serialize;
 
@@ -27,6 +28,8 @@ use crate::{
 /// The format version follows.
 const SNAPSHOT_MAGIC: &[u8; 7] = b"PNCATS\0";
 
+type Placements = OrdMap<TableId, Arc<TablePlacement>>;
+
 /// The applied state. Events enter the feed under the state's lock, so a subscription that starts
 /// under that lock misses none.
 #[derive(Default)]
@@ -36,6 +39,8 @@ pub(crate) struct Replica {
     pub history_transfers: HistoryTransfers,
     /// That of `state`, for heartbeats, which must not wait for a long entry.
     cluster_version: Mutex<FormatVersion>,
+    /// Those of `state` after its last entry, for acknowledgements, which must not wait for the next.
+    placements: Mutex<Placements>,
 }
 
 impl Replica {
@@ -48,8 +53,8 @@ impl Replica {
     }
 
     /// See [`Feed::wait_for_delivery`].
-    pub async fn wait_for_delivery(&self, table_ids: &[pennon_core::TableId]) {
-        let placements = self.state.lock().metadata.placements.clone();
+    pub async fn wait_for_delivery(&self, table_ids: &[TableId]) {
+        let placements = self.placements.lock().clone();
         let placements = table_ids.iter().filter_map(|table_id| placements.get(table_id));
         let holder_ids = placements.flat_map(|placement| placement.iter_holders(0)).collect();
         self.feed.wait_for_delivery(table_ids, &holder_ids).await;
@@ -110,7 +115,10 @@ impl StateMachine for Machine {
         *self.0.cluster_version.lock() = state.get_cluster_version();
         let outputs = state.apply_records(&records);
         let events = state.take_events();
+        prefetch_replicas(&events, &state.metadata.placements);
         self.0.feed.publish_events(events, &state.metadata);
+        let _previous_placements =
+            std::mem::replace(&mut *self.0.placements.lock(), state.metadata.placements.clone());
         outputs
     }
 
@@ -155,6 +163,18 @@ impl StateMachine for Machine {
         std::mem::swap(&mut *applied_state, &mut state);
         Ok(())
     }
+}
+
+/// The feed reads the replicas of each delta's table, in three dependent loads that miss the CPU's
+/// cache. Here those of different tables overlap.
+fn prefetch_replicas(events: &[FeedEvent], placements: &Placements) {
+    let placements = Vec::from_iter(events.iter().filter_map(|event| match event {
+        FeedEvent::Delta(delta) => placements.get(&delta.table_id),
+        _ => None,
+    }));
+    placements.iter().for_each(|placement| prefetch_value(&***placement));
+    placements.iter().filter_map(|placement| placement.shards.first()).for_each(prefetch_value);
+    placements.iter().filter_map(|it| it.get_replicas(0).first()).for_each(prefetch_value);
 }
 
 fn write_frame(writer: &mut dyn io::Write, value: &impl Serialize) -> io::Result<()> {

@@ -3,12 +3,9 @@
 //! Most tables have none, and their commits are resolved against the applied history itself. Only a
 //! table with overlapping commits gets a speculative copy of its history.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use foldhash::{HashMap, HashSet};
 use pennon_core::{
     CommitRequest, Delta, Result, TableHistory, TableId, TransactionId, ensure, error,
     resolve_commit,
@@ -27,7 +24,7 @@ const MAX_HISTORY_AGE: Duration = Duration::from_secs(1);
 struct PendingTable {
     deltas: VecDeque<Arc<Delta>>,
     /// The applied history and a prefix of `deltas`, with the time of the copy.
-    history: Option<(TableHistory, Instant)>,
+    history: Option<(Box<TableHistory>, Instant)>,
 }
 
 impl PendingTable {
@@ -38,7 +35,7 @@ impl PendingTable {
                 || copied_at.elapsed() > MAX_HISTORY_AGE
         });
         let (history, _) =
-            self.history.get_or_insert_with(|| (applied_history.clone(), Instant::now()));
+            self.history.get_or_insert_with(|| (applied_history.clone().into(), Instant::now()));
         let applied_count =
             (history.get_head().version.0 + 1).saturating_sub(first_version) as usize;
         for delta in self.deltas.iter().skip(applied_count) {
@@ -52,8 +49,8 @@ impl PendingTable {
 
 #[derive(Default)]
 pub(crate) struct Speculation {
-    tables: BTreeMap<TableId, PendingTable>,
-    transactions: BTreeSet<(TableId, TransactionId)>,
+    tables: HashMap<TableId, PendingTable>,
+    transactions: HashSet<(TableId, TransactionId)>,
 }
 
 impl Speculation {

@@ -15,10 +15,10 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::{CatalogState, Retention, TableRecord};
 
-/// Fewer updates take less time than waking a thread costs.
-pub(super) const MIN_PARALLEL_TABLE_COUNT: usize = 96;
+/// A helper is woken for each this many updates. Fewer take less time than its wake-up costs.
+pub(super) const MIN_PARALLEL_TABLE_COUNT: usize = 48;
 const CHUNK_TABLE_COUNT: usize = 8;
-const MAX_HELPER_COUNT: usize = 3;
+const MAX_HELPER_COUNT: usize = 7;
 
 /// `None` on a machine with too few cores.
 static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
@@ -48,9 +48,11 @@ impl CatalogState {
                 *result = update(self, *index, table);
             }
         };
-        match (table_ids.len() >= MIN_PARALLEL_TABLE_COUNT).then(|| HELPERS.as_ref()).flatten() {
+        let helper_count = table_ids.len() / MIN_PARALLEL_TABLE_COUNT;
+        match (helper_count > 0).then(|| HELPERS.as_ref()).flatten() {
             Some(helpers) => helpers.in_place_scope(|scope| {
-                (0..helpers.current_num_threads()).for_each(|_| scope.spawn(|_| update_chunks()));
+                let helper_count = helper_count.min(helpers.current_num_threads());
+                (0..helper_count).for_each(|_| scope.spawn(|_| update_chunks()));
                 update_chunks();
             }),
             None => update_chunks(),
@@ -80,7 +82,7 @@ mod tests {
     use crate::state::{Record, Tick};
 
     const NOW_MS: u64 = 1 << 40;
-    const TABLE_COUNT: usize = 4 * MIN_PARALLEL_TABLE_COUNT;
+    const TABLE_COUNT: usize = 8 * MIN_PARALLEL_TABLE_COUNT;
 
     fn resolve_append(history: &TableHistory, number: u128, upload_ms: u64) -> Arc<Delta> {
         let (head, location) = (history.get_head(), FileLocation::Standalone);
