@@ -113,3 +113,7 @@ The lasting 2 to 3% were gone, but the leader changed during that burst, which i
 were still warming at the pacer's floor. The machines differ too much to call the change a gain or a loss. It stays because its test shows that the node otherwise serves without those rows.
 
 Next: let a returned node serve its old rows while it copies only those that it missed, first and unpaced, and find why the leader gives way at the return.
+
+## Full rows after the fixes
+
+7. With the fixes above, what do the five faults cost on 100 GB of full rows at 60% of the capacity, and which causes remain?
