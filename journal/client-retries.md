@@ -18,6 +18,7 @@ Pinned and `latest` fetches each have a mean and a budget, and retries have a th
 |---|---|
 | A hedge reads only the cache | The hedge of a miss would miss too, and double the store's reads. Leaving misses out of the mean does not prevent that, since the client learns of a miss only with the answer. After 400 ms a hedge may load, in case the first node cannot reach the store |
 | A hedge that wins promptly is refunded | A burst of 100 lasts 20 ms against a stalled node at Hubline's rate. A prompt answer shows that the other node has room |
+| A retry after `Overloaded` that another node answers is refunded | On 15 machines, two with slow disks refused 5 to 15% of all fetches. The other copies can take those |
 | Other hedges are limited to 1 in 100, and the delay grows fourfold as the budget drains | See below |
 | Each burst is 100 | With 200 for hedges and 200 for retries, an overloaded cluster got 1,400 attempts for 1,000 fetches, where the test allows 1,200 |
 

@@ -43,6 +43,10 @@ impl<const COST: u64> AttemptBudget<COST> {
         self.repay_debt(1);
     }
 
+    pub fn refund_attempt(&self) {
+        self.repay_debt(COST);
+    }
+
     fn repay_debt(&self, amount: u64) {
         let subtract = |debt: u64| (debt > 0).then(|| debt.saturating_sub(amount));
         let _ = self.debt.try_update(Relaxed, Relaxed, subtract);

@@ -124,6 +124,8 @@ struct Attempts {
     last_error: Option<Error>,
     is_outcome_unknown: bool,
     has_hedged: bool,
+    /// The node whose refusal was last charged to the retry budget.
+    refusing_node_id: Option<NodeId>,
 }
 
 impl<'a> Request<'a> {
@@ -216,6 +218,10 @@ impl<'a> Request<'a> {
             let error = match reply {
                 Ok(reply) => {
                     self.record_answer(&attempt);
+                    // Another node had spare capacity, so retries last for as long as one is overloaded.
+                    if attempts.refusing_node_id.is_some_and(|id| id != attempt.call.node.id) {
+                        self.router.retry_state.retry_budget.refund_attempt();
+                    }
                     return Ok((reply, attempt.call.node.id));
                 }
                 // The pending attempt decides. An older node does not even know the method.
@@ -238,7 +244,7 @@ impl<'a> Request<'a> {
             if error.kind != ErrorKind::Overloaded {
                 attempts.failed_node_ids.push(attempt.call.node.id);
             }
-            if !self.handle_transient_error(&mut attempts, error)? {
+            if !self.handle_transient_error(&mut attempts, attempt.call.node.id, error)? {
                 let delay = retry_delay.mul_f64(rand::random_range(0.5..1.5));
                 timer.as_mut().reset(deadline.min(Instant::now() + delay));
                 retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
@@ -422,7 +428,12 @@ impl<'a> Request<'a> {
     }
 
     /// Returns false if no attempt is pending afterwards, so that the next must follow a delay.
-    fn handle_transient_error(&self, attempts: &mut Attempts, error: Error) -> Result<bool> {
+    fn handle_transient_error(
+        &self,
+        attempts: &mut Attempts,
+        node_id: NodeId,
+        error: Error,
+    ) -> Result<bool> {
         let is_overloaded = error.kind == ErrorKind::Overloaded;
         attempts.is_outcome_unknown |= error.kind == ErrorKind::OutcomeUnknown;
         // A hedge that may not load rows cannot replace the attempt that failed.
@@ -444,12 +455,11 @@ impl<'a> Request<'a> {
         if error.is_transaction_forgotten() {
             return Err(error.clone());
         }
-        if is_overloaded
-            && is_fetch
-            && !error.is_from_restart()
-            && !self.router.retry_state.retry_budget.try_spend_attempt()
-        {
-            return Err(error.clone());
+        if is_overloaded && is_fetch && !error.is_from_restart() {
+            if !self.router.retry_state.retry_budget.try_spend_attempt() {
+                return Err(error.clone());
+            }
+            attempts.refusing_node_id = Some(node_id);
         }
         // Load is not shed to a node that would first have to load the table.
         let is_acceptable = |node: &Arc<Node>| {

@@ -160,6 +160,17 @@ async fn overload_is_reported_after_few_retries_and_spares_other_nodes() {
 }
 
 #[tokio::test]
+async fn retries_continue_past_the_budget_while_one_replica_is_overloaded() {
+    let cluster = FakeCluster::start(&[&[1, 2]]);
+    let table = cluster.open_table(|_| {}).await;
+    cluster.set_fault(1, Fault::Refusing(ErrorKind::Overloaded));
+    while table.get_client().count_extra_attempts().retry_count < 600 {
+        let fetches = (0..8).map(|_| fetch_rows(&table, &[1]));
+        futures::future::try_join_all(fetches).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn overloaded_key_lookup_of_a_sharded_table_is_reported_before_the_timeout() {
     let cluster = FakeCluster::start(&[&[1, 2], &[3]]);
     let table = cluster.open_table(|_| {}).await;
