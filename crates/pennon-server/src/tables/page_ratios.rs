@@ -93,9 +93,10 @@ impl TableRegistry {
         file_bytes: u64,
     ) -> Option<f32> {
         let source = table.get_row_source(&head.definition).ok()?;
-        let rows = head.sample_rows(file_bytes as f64 / CANDIDATE_COUNT as f64);
-        let references =
-            rows.flat_map(|(it, offset)| source.reference_rows(it, [offset].into_iter()));
+        let rows = Vec::from_iter(head.sample_rows(file_bytes as f64 / CANDIDATE_COUNT as f64));
+        // The rows of a fragment share the hash of its pages.
+        let references = (rows.chunk_by(|left, right| left.0.id == right.0.id))
+            .flat_map(|rows| source.reference_rows(rows[0].0, rows.iter().map(|row| row.1)));
         let mut references: Vec<_> = references.collect();
         references.retain(|it| it.get_addresses().iter().all(|it| self.pages.cache.contains(it.0)));
         let step = references.len().div_ceil(MAX_SAMPLE_COUNT).max(1);
