@@ -109,8 +109,6 @@ Of the 29 runs of six similar lines that were added from 1e19ebe2 to b5edf9dc, n
 | Read a write's keys, measure them and lock them | `commit_queued_edit` in `write/queued_edits.rs`, and `merge_and_commit` in `write/merge.rs` |
 | Whether a write may be queued, by `MAX_QUEUED_ROW_COUNT` | `write/queued_edits.rs` and `write/insert.rs` |
 | The list of commands that only a cache node sends | `cluster/audit.rs` and `api/authorize.rs`. A new one that the first lacks is logged as `run_command` |
-| Run the command line against a test cluster | `run_command` in `tests/rolling.py`, `tests/release_fixture.py` and `tests/test_restarts.py` |
-| The fixture `plain_table` | `tests/test_register.py` and `tests/test_stable_row_ids.py` |
 | Print a phase's figures, and sum the nodes' CPU time | `report` and `read_cpu_s` in `benchmarks/large_table.py`, `vector_search.py`, `key_index.py` and `many_tables.py` |
 | `keep_row_addresses` | `tests/rows.py` and `tests/cases/support/lance_clients.py`, on purpose: the cases share no code with the other tests |
 | The set-up of a cluster and a namespace | The cases `rollback_of_finalized_upgrade_hides_archive` and `handle_that_creates_by_uri_cannot_commit`, and several older ones |

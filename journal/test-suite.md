@@ -26,5 +26,14 @@ job control to prevent it.
 **First run.** It took 1,209 s from a clean checkout: the builds 650 s, the Python tests 558, the cases 459 and the Rust tests 427, beside other builds that raised the load average to 200.
 `versions_listing_slow` then took 20 s of its 15. So the seven cases whose verdict has a short time limit run in a third phase, with their limits unchanged.
 
-**Open.** Each case still starts its own cluster. The cases marked `# needs: released-binary` are
-skipped unless `PENNON_RELEASED_BINARY` is set.
+**Open.** Each case still starts its own cluster.
+
+**The upgrade cases** needed the binary of 16d2364, so CI skipped them. Building it takes as long as the product's build, and needs the git history.
+That release's steps are now recorded, in 130 kB. One thing is lost: 16d2364 finished its interrupted restore after the new build's refusal only when the
+recording was made. CI instead checks that a second start is refused too. Its running voters are replaced by their recorded refusal of the handshake.
+
+**The manual's examples** run in `tests/test_manual.py`, in 25 s on four workers. Each page has a cluster of one voter and one cache node, since examples drop
+tables and break the store. `tests/manual_prelude.sh` replaces the commands that take minutes, change the machine or name other hosts: their arguments
+are parsed, and `kubectl`, `pip` and `useradd` do nothing. The commands of the pages with figures are not run, as they belong to the builds that they name.
+
+conda-forge's `prometheus` has no `promtool`, so `scripts/test` unpacks Debian's package into `.tools`. If that or `helm` cannot be installed, the run says so and skips four tests.

@@ -277,6 +277,19 @@ def run_indexer(cluster: Cluster) -> Iterator[subprocess.Popen[bytes]]:
         process.wait()
 
 
+def run_command(cluster: Cluster, *arguments: str, binary: Any = BINARY) -> Any:
+    """Returns the JSON that the command prints. A failure has the command's message."""
+    urls = ",".join(node["url"] for node in cluster.get_nodes("cache"))
+    variables = {"PENNON_URL": urls, "PENNON_API_KEY": cluster.api_key}
+    if "ca_file" in cluster.ready:
+        variables["PENNON_CA_FILE"] = cluster.ready["ca_file"]
+    command = [binary, *arguments, "--json"]
+    result = subprocess.run(command, env=os.environ | variables, capture_output=True, text=True)
+    if result.returncode != 0:
+        raise RuntimeError(result.stderr)
+    return json.loads(result.stdout or "null")
+
+
 def erase_catalog(directory: Path) -> None:
     """Makes the next `start_cluster(directory)` create a new catalog on the same bucket."""
     for catalog_directory in (directory / "data").glob("catalog-[0-9]"):

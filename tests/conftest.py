@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 import tomllib
+from bucket import PlainTable
 from cluster import Cluster, RemoteTable, start_cluster
 
 SUBSYSTEMS = tomllib.loads((Path(__file__).parent / "subsystems.toml").read_text())
@@ -50,3 +51,8 @@ def unique_name() -> str:
 def table(cluster: Cluster, unique_name: str) -> RemoteTable:
     """A table that does not exist yet."""
     return RemoteTable(cluster.api, unique_name)
+
+
+@pytest.fixture
+def plain_table(cluster: Cluster, unique_name: str) -> PlainTable:
+    return PlainTable(cluster, f"existing/{unique_name}.lance")

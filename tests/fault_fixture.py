@@ -10,8 +10,8 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 from bucket import PlainTable
-from cluster import ApiError, Cluster, RemoteTable, erase_catalog
-from release_fixture import FAST_STORE, STORED_PATHS, force_snapshots, pack_paths, run_command
+from cluster import ApiError, Cluster, RemoteTable, erase_catalog, run_command
+from release_fixture import FAST_STORE, STORED_PATHS, force_snapshots, pack_paths
 from store_proxy import StoreProxy, start_proxied_cluster
 
 SETTINGS = [*FAST_STORE, "--catalog-set=default_retention_s=5"]

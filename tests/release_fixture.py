@@ -10,7 +10,6 @@ A fixture holds the directories of three catalog nodes and of the store simulato
 
 import hashlib
 import json
-import subprocess
 import sys
 import tarfile
 import tempfile
@@ -20,7 +19,7 @@ from typing import Any
 
 import pyarrow as pa
 from bucket import LINEAGE_COLUMNS, PlainTable, find_plain_table
-from cluster import BINARY, ApiError, Cluster, RemoteTable, start_cluster, wait_until
+from cluster import ApiError, Cluster, RemoteTable, run_command, start_cluster, wait_until
 from rows import KEYED_SCHEMA, make_rows, upsert_rows
 
 CENTURY_S = 100 * 365 * 24 * 3600
@@ -37,13 +36,6 @@ WRITER_SETTINGS = [
 ]
 STORED_PATHS = ["cluster.json", "catalog-1", "catalog-2", "catalog-3", "store-sim-0/objects"]
 MAX_RECORDED_VERSION_COUNT = 24
-
-
-def run_command(cluster: Cluster, *arguments: str) -> Any:
-    target = ["--url", cluster.url, "--api-key", cluster.api_key, "--json"]
-    result = subprocess.run([BINARY, *arguments, *target], capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr
-    return json.loads(result.stdout or "null")
 
 
 def compute_digest(rows: pa.Table) -> str:

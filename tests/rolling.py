@@ -1,6 +1,5 @@
 """Restarts the nodes of `pennon dev` one at a time, and keeps a load on them that checks itself."""
 
-import json
 import os
 import subprocess
 import threading
@@ -15,19 +14,6 @@ from cluster import BINARY, Cluster, wait_until
 from node_process import Node, is_ready, stop_node
 
 import pennon
-
-
-def run_command(cluster: Cluster, *arguments: str, binary: Any = BINARY) -> Any:
-    """Returns the JSON that the command prints. A failure has the command's message."""
-    urls = ",".join(node["url"] for node in cluster.get_nodes("cache"))
-    variables = {"PENNON_URL": urls, "PENNON_API_KEY": cluster.api_key}
-    if "ca_file" in cluster.ready:
-        variables["PENNON_CA_FILE"] = cluster.ready["ca_file"]
-    command = [binary, *arguments, "--json"]
-    result = subprocess.run(command, env=os.environ | variables, capture_output=True, text=True)
-    if result.returncode != 0:
-        raise RuntimeError(result.stderr)
-    return json.loads(result.stdout or "null")
 
 
 class NodeRestarter:

@@ -11,10 +11,18 @@ import pyarrow as pa
 import pytest
 from botocore.exceptions import ClientError
 from bucket import PlainTable
-from cluster import GATEWAY_BUCKET, Cluster, RemoteTable, erase_catalog, start_cluster, wait_until
+from cluster import (
+    GATEWAY_BUCKET,
+    Cluster,
+    RemoteTable,
+    erase_catalog,
+    run_command,
+    start_cluster,
+    wait_until,
+)
 from lance.file import LanceFileWriter
 from lance.fragment import DataFile, FragmentMetadata
-from release_fixture import FAST_STORE, run_command
+from release_fixture import FAST_STORE
 
 import pennon
 

@@ -2,8 +2,7 @@
 
 import pyarrow as pa
 from bucket import PlainTable
-from cluster import Cluster, RemoteTable, wait_until
-from release_fixture import run_command
+from cluster import Cluster, RemoteTable, run_command, wait_until
 from rows import make_rows
 
 FRAGMENT_COUNT = 40

@@ -12,8 +12,7 @@ from pathlib import Path
 
 import pytest
 from bucket import PlainTable, find_plain_table
-from cluster import ApiError, Cluster, RemoteTable, start_cluster, wait_until
-from release_fixture import run_command
+from cluster import ApiError, Cluster, RemoteTable, run_command, start_cluster, wait_until
 from rows import KEYED_SCHEMA, make_rows, scan_keys
 from store_proxy import StoreProxy, start_proxied_cluster
 from test_export import EXPORT_OFTEN

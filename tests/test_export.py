@@ -8,8 +8,7 @@ from pathlib import Path
 
 import pytest
 from bucket import PlainTable, find_plain_table, scan_with_lineage
-from cluster import ApiError, Cluster, RemoteTable, start_cluster, wait_until
-from release_fixture import run_command
+from cluster import ApiError, Cluster, RemoteTable, run_command, start_cluster, wait_until
 from rows import KEYED_SCHEMA, make_rows, scan_keys, sort_rows
 
 EXPORT_OFTEN = [

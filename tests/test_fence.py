@@ -5,8 +5,7 @@ from pathlib import Path
 
 import pytest
 from bucket import PlainTable, find_plain_table
-from cluster import ApiError, Cluster, RemoteTable, start_cluster, wait_until
-from release_fixture import run_command
+from cluster import ApiError, Cluster, RemoteTable, run_command, start_cluster, wait_until
 from rows import KEYED_SCHEMA, make_rows, scan_keys
 from test_cleanup import SETTINGS as CLEANUP_SETTINGS
 from test_cleanup import list_paths, wait_for_cleanup

@@ -5,8 +5,7 @@ from typing import Any
 import lance
 import pytest
 from bucket import PlainTable, append_fragment
-from cluster import Cluster, RemoteTable
-from release_fixture import run_command
+from cluster import Cluster, RemoteTable, run_command
 from rows import KEYED_SCHEMA, make_rows, make_vector, scan_and_check_take, sort_rows, upsert_rows
 
 FIRST_RECYCLED_ID = 2**30

@@ -6,8 +6,8 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from cluster import Api, Cluster, RemoteTable, start_cluster, wait_until
-from rolling import repeat_in_background, run_command
+from cluster import Api, Cluster, RemoteTable, run_command, start_cluster, wait_until
+from rolling import repeat_in_background
 from rows import make_rows
 
 import pennon

@@ -31,11 +31,6 @@ FORMATS: dict[str, dict[str, Any]] = {
 }
 
 
-@pytest.fixture
-def plain_table(cluster: Cluster, unique_name: str) -> PlainTable:
-    return PlainTable(cluster, f"existing/{unique_name}.lance")
-
-
 @pytest.mark.parametrize("format_name", FORMATS)
 def test_table_keeps_its_history_tags_and_indexes_and_leaves_as_plain_lance(
     table: RemoteTable, plain_table: PlainTable, format_name: str

@@ -22,11 +22,12 @@ from cluster import (
     Cluster,
     RemoteTable,
     erase_catalog,
+    run_command,
     start_cluster,
     wait_until,
 )
 from node_process import has_exited
-from release_fixture import FAST_STORE, describe_version, list_tags, list_versions, run_command
+from release_fixture import FAST_STORE, describe_version, list_tags, list_versions
 from rows import make_rows, make_vector
 from store_proxy import start_proxied_cluster
 

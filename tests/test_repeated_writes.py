@@ -8,8 +8,7 @@ from typing import Any
 
 import pyarrow as pa
 import pytest
-from cluster import ApiError, Cluster, RemoteTable, encode_ipc
-from release_fixture import run_command
+from cluster import ApiError, Cluster, RemoteTable, encode_ipc, run_command
 
 import pennon
 

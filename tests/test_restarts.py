@@ -1,18 +1,17 @@
 """Cache nodes that restart in turn, each once the previous one is ready."""
 
-import json
 import os
 import shutil
 import signal
-import subprocess
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pytest
-from cluster import Cluster, start_cluster, wait_until
+from cluster import Cluster, run_command, start_cluster, wait_until
 from node_process import Node, read_metric, start_node, stop_node
 
 import pennon
@@ -25,15 +24,15 @@ def sum_metric(nodes: list[Node], name: str) -> float:
     return sum(read_metric(node, name) for node in nodes)
 
 
-def run_command(cluster: Cluster, *arguments: str) -> "subprocess.CompletedProcess[bytes]":
-    urls = ",".join(api.url for api in cluster.get_node_apis())
-    command = [cluster.get_nodes("cache")[0]["command"][0], *arguments]
-    environment = os.environ | {"PENNON_URL": urls, "PENNON_API_KEY": cluster.api_key}
-    return subprocess.run(command, env=environment, stdout=subprocess.PIPE, check=False)
+def remove_node(cluster: Cluster, node_id: int) -> bool:
+    with suppress(RuntimeError):
+        run_command(cluster, "membership", "remove-cache-node", str(node_id))
+        return True
+    return False
 
 
 def list_replicas(cluster: Cluster) -> list[int]:
-    tables = json.loads(run_command(cluster, "tables", "--json").stdout)
+    tables = run_command(cluster, "tables")
     return [node_id for table in tables for node_id in table["nodes"]]
 
 
@@ -69,11 +68,7 @@ def test_rolling_restart_reads_nothing_from_the_store(
             stop_node(node)
             # A lost node stays listed for a table until that has two other copies.
             if is_lost and node_count == 2:
-                removal = ["membership", "remove-cache-node", str(node["id"])]
-                wait_until(
-                    lambda removal=removal: run_command(cluster, *removal).returncode == 0,
-                    "the node is removed",
-                )
+                wait_until(partial(remove_node, cluster, node["id"]), "the node is removed")
                 wait_until(lambda: len(list_replicas(cluster)) == TABLE_COUNT, "one copy remains")
             if is_lost:
                 wait_until(

@@ -9,9 +9,9 @@ from pathlib import Path
 
 import pytest
 import tomllib
-from cluster import Api, ApiError, Cluster, RemoteTable, start_cluster, wait_until
+from cluster import Api, ApiError, Cluster, RemoteTable, run_command, start_cluster, wait_until
 from node_process import read_metric, stop_node
-from rolling import NodeRestarter, build_load_steps, repeat_in_background, run_command
+from rolling import NodeRestarter, build_load_steps, repeat_in_background
 from rows import make_rows
 
 import pennon

@@ -6,9 +6,8 @@ import lance
 import lancedb
 import pyarrow as pa
 import pytest
-from bucket import PlainTable, append_fragment
-from cluster import ApiError, wait_until
-from release_fixture import run_command
+from bucket import append_fragment
+from cluster import ApiError, run_command, wait_until
 from rows import (
     KEYED_SCHEMA,
     keep_row_addresses,
@@ -22,11 +21,6 @@ from rows import (
 import pennon
 
 SCALAR_INDEXES = {"id": "BTREE", "text": "INVERTED"}
-
-
-@pytest.fixture
-def plain_table(cluster, unique_name):
-    return PlainTable(cluster, f"existing/{unique_name}.lance")
 
 
 @pytest.fixture

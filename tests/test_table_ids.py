@@ -9,8 +9,16 @@ from typing import Any
 
 import lance
 import pytest
-from cluster import ApiError, Cluster, RemoteTable, encode_ipc, erase_catalog, start_cluster
-from release_fixture import FAST_STORE, run_command
+from cluster import (
+    ApiError,
+    Cluster,
+    RemoteTable,
+    encode_ipc,
+    erase_catalog,
+    run_command,
+    start_cluster,
+)
+from release_fixture import FAST_STORE
 from rows import make_rows, scan_keys
 
 import pennon

@@ -7,11 +7,11 @@ from typing import Any
 
 import pyarrow as pa
 import pytest
-from cluster import BINARY, Cluster, erase_catalog, start_cluster, wait_until
+from cluster import BINARY, Cluster, erase_catalog, run_command, start_cluster, wait_until
 from next_release import RELEASE_NAME, build_next_release
 from node_process import read_metric
 from release_fixture import force_snapshots
-from rolling import NodeRestarter, build_load_steps, repeat_in_background, run_command
+from rolling import NodeRestarter, build_load_steps, repeat_in_background
 
 import pennon
 

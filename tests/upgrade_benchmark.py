@@ -10,8 +10,8 @@ import sys
 import time
 from pathlib import Path
 
-from cluster import BINARY, REPOSITORY_ROOT, start_cluster, wait_until
-from rolling import NodeRestarter, run_command
+from cluster import BINARY, REPOSITORY_ROOT, run_command, start_cluster, wait_until
+from rolling import NodeRestarter
 
 CLUSTER_OPTIONS = ["--zones=3", "--cache-nodes=6", "--memory-bytes=512MiB", "--disk-bytes=1GiB"]
 WORKLOAD_SETTINGS = ["event=[]", "data.rows=300000", "data.tables=600", "warmup_s=5"]

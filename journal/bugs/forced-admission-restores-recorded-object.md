@@ -11,6 +11,6 @@ the second.
 **Fix.** It lists the archive with `find_earlier_object_id`, as a repeated restore does.
 
 **Test.** The cases `force_admit_waits_for_removed_archive_object` and `force_admit_hides_archive_after_upgrade`. The
-latter needs the binary of 16d2364, so CI skips it.
+latter starts from a recording of 16d2364.
 
 **Cost.** One more listing in this recovery.

@@ -23,4 +23,4 @@ A wrong skip loses a table, so the change was dropped.
 
 **Fix:** A leader of format 6 exits before its first entry if such a restore is unfinished, and says to finish it with the earlier release. That release can still bring back tables that were removed under it.
 
-**Test:** The case `repeated_restore_revives_removed_tables`. It needs the binary of 16d2364, so CI skips it.
+**Test:** The case `repeated_restore_revives_removed_tables`. It starts from recordings of 16d2364.
