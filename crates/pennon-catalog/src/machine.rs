@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, BufReader, Read},
-    sync::Arc,
+    sync::{Arc, OnceLock, Weak},
 };
 
 use bytes::Bytes;
@@ -21,12 +21,32 @@ use serde::Serialize;
 use crate::{
     feed::Feed,
     history_transfers::HistoryTransfers,
-    state::{CatalogState, Output, Record},
+    state::{CatalogState, Output, Record, parallel::HELPERS},
     stored_value::{StoredValue, decode_records, decode_stored_value},
 };
 
 /// The format version follows.
 const SNAPSHOT_MAGIC: &[u8; 7] = b"PNCATS\0";
+
+/// An entry of such a size is decoded during its replication. A smaller one takes less time than
+/// waking a thread, and a larger one would hold too much memory.
+const EARLY_DECODED_BYTES: std::ops::Range<usize> = 16 << 10..2 << 20;
+
+/// An entry that the leader has proposed. The first thread that needs its records decodes them.
+pub(crate) struct ProposedEntry {
+    bytes: Bytes,
+    records: OnceLock<Result<(FormatVersion, Vec<Record>)>>,
+}
+
+impl ProposedEntry {
+    fn new(bytes: Bytes) -> Arc<Self> {
+        Arc::new(Self { bytes, records: OnceLock::new() })
+    }
+
+    fn get_records(&self) -> &Result<(FormatVersion, Vec<Record>)> {
+        self.records.get_or_init(|| decode_entry(&self.bytes))
+    }
+}
 
 type Placements = OrdMap<TableId, Arc<TablePlacement>>;
 
@@ -41,6 +61,7 @@ pub(crate) struct Replica {
     cluster_version: Mutex<FormatVersion>,
     /// Those of `state` after its last entry, for acknowledgements, which must not wait for the next.
     placements: Mutex<Placements>,
+    proposed_entries: Mutex<Vec<Weak<ProposedEntry>>>,
 }
 
 impl Replica {
@@ -50,6 +71,24 @@ impl Replica {
 
     pub fn clone_state(&self) -> CatalogState {
         self.state.lock().clone()
+    }
+
+    /// Takes the decoding of `entry` off the applier. Hold the result until it has been applied.
+    pub fn start_decoding(&self, entry: &Bytes) -> Option<Arc<ProposedEntry>> {
+        let helpers = EARLY_DECODED_BYTES.contains(&entry.len()).then(|| HELPERS.as_ref())??;
+        let entry = ProposedEntry::new(entry.clone());
+        let mut entries = self.proposed_entries.lock();
+        entries.retain(|entry| entry.strong_count() > 0);
+        entries.push(Arc::downgrade(&entry));
+        let helper_entry = entry.clone();
+        helpers.spawn(move || {
+            helper_entry.get_records();
+        });
+        Some(entry)
+    }
+
+    fn find_proposed_entry(&self, bytes: &Bytes) -> Option<Arc<ProposedEntry>> {
+        self.proposed_entries.lock().iter().filter_map(Weak::upgrade).find(|it| it.bytes == *bytes)
     }
 
     /// See [`Feed::wait_for_delivery`].
@@ -108,12 +147,14 @@ impl StateMachine for Machine {
 
     /// Panics on an entry that it cannot read, since skipping one would fork the state.
     fn apply(&mut self, index: u64, command: Bytes) -> Self::Output {
-        let (version, records) = decode_entry(&command)
+        let entry = self.0.find_proposed_entry(&command);
+        let entry = entry.unwrap_or_else(|| ProposedEntry::new(command));
+        let (version, records) = (entry.get_records().as_ref())
             .unwrap_or_else(|cause| panic!("cannot apply log entry {index}: {cause}"));
         let mut state = self.0.state.lock();
-        state.start_entry(version);
+        state.start_entry(*version);
         *self.0.cluster_version.lock() = state.get_cluster_version();
-        let outputs = state.apply_records(&records);
+        let outputs = state.apply_records(records);
         let events = state.take_events();
         prefetch_replicas(&events, &state.metadata.placements);
         self.0.feed.publish_events(events, &state.metadata);

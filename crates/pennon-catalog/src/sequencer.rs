@@ -19,7 +19,7 @@ use crate::{
     archive_backlog::ArchiveBacklog,
     archive_lead::ArchiveLead,
     context::Context,
-    machine::EntryEncoder,
+    machine::{EntryEncoder, ProposedEntry},
     prepared_commit::PreparedCommit,
     request_queue::RequestQueue,
     speculation::Speculation,
@@ -90,6 +90,7 @@ struct Batch {
     /// The requests that added no record.
     decided_replies: Vec<(Reply, Result<Output>)>,
     backfills: Vec<(TableId, Version)>,
+    _entry: Option<Arc<ProposedEntry>>,
 }
 
 struct Pipeline {
@@ -249,13 +250,14 @@ impl Pipeline {
             .increment(self.open_batch.records.len() as u64);
         let entry =
             std::mem::replace(&mut self.encoder, EntryEncoder::new(self.cluster_version)).finish();
+        self.open_batch._entry = self.context.replica.start_decoding(&entry);
         self.proposals.push_back(self.context.raft.propose(self.term, entry));
         self.proposed_batches.push_back(std::mem::take(&mut self.open_batch));
     }
 
     /// Answers the requests of the oldest entry. A requester that has gone repeats its request.
     fn answer_batch(&mut self, outputs: Vec<Result<Output>>) {
-        let Batch { records, decided_replies, backfills } =
+        let Batch { records, decided_replies, backfills, .. } =
             self.proposed_batches.pop_front().unwrap_or_default();
         for ((reply, table_ids), output) in records.into_iter().zip(outputs) {
             self.is_speculation_void |= output.is_err() && !table_ids.is_empty();

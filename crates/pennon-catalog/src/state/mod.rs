@@ -25,7 +25,7 @@ mod migration;
 mod name_fingerprints;
 mod name_history;
 mod outcomes;
-mod parallel;
+pub(crate) mod parallel;
 mod recovery;
 mod registration;
 mod removal;

@@ -21,7 +21,7 @@ const CHUNK_TABLE_COUNT: usize = 8;
 const MAX_HELPER_COUNT: usize = 7;
 
 /// `None` on a machine with too few cores.
-static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
+pub(crate) static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let thread_count = NonZeroUsize::new((core_count / 2).min(MAX_HELPER_COUNT))?;
     let builder = ThreadPoolBuilder::new().num_threads(thread_count.get());
@@ -39,12 +39,14 @@ impl CatalogState {
         let empty_state = TableState::new_uncommitted(TableId::default());
         let placeholder = Arc::new(TableRecord::new(empty_state, Retention::new(0, 0), 0));
         let take_table = |(index, table_id)| {
-            (index, self.replace_table(table_id, placeholder.clone()), T::default())
+            (index, self.tables.replace_record(table_id, placeholder.clone()), None, T::default())
         };
         let mut items: Vec<_> = table_ids.iter().enumerate().map(take_table).collect();
         let chunks = Mutex::new(items.chunks_mut(CHUNK_TABLE_COUNT));
         let update_chunks = || {
-            for (index, table, result) in std::iter::from_fn(|| chunks.lock().next()).flatten() {
+            let items = std::iter::from_fn(|| chunks.lock().next()).flatten();
+            for (index, table, settled_backlog, result) in items {
+                *settled_backlog = self.tables.measure_settled_table(table_ids[*index], table);
                 *result = update(self, *index, table);
             }
         };
@@ -57,15 +59,14 @@ impl CatalogState {
             }),
             None => update_chunks(),
         }
-        let return_table = |(index, table, result): (usize, _, _)| {
-            self.replace_table(&table_ids[index], table);
+        let return_table = |(index, table, settled_backlog, result): (usize, _, _, _)| {
+            self.tables.replace_record(&table_ids[index], table);
+            if let Some(backlog) = settled_backlog {
+                self.tables.record_update(table_ids[index], backlog);
+            }
             result
         };
         items.into_iter().map(return_table).collect()
-    }
-
-    fn replace_table(&mut self, table_id: &TableId, table: Arc<TableRecord>) -> Arc<TableRecord> {
-        std::mem::replace(self.tables.get_mut(table_id).expect("the table exists"), table)
     }
 }
 
@@ -152,6 +153,7 @@ mod tests {
             assert!(expected.iter().any(Result::is_err));
             assert_eq!(format!("{outputs:?}"), format!("{expected:?}"));
             assert!(postcard::to_stdvec(&state) == postcard::to_stdvec(&expected_state));
+            assert_eq!(state.get_backlog(), expected_state.get_backlog());
             assert_eq!(list_versions(&mut state), list_versions(&mut expected_state));
         }
         assert!(parallel_entry_count > 5, "{parallel_entry_count}");

@@ -49,6 +49,30 @@ impl TableMap {
         self.records.get_mut(table_id)
     }
 
+    /// Leaves the index unchanged: see [`Self::measure_settled_table`] and [`Self::record_update`].
+    pub(super) fn replace_record(
+        &mut self,
+        table_id: &TableId,
+        table: Arc<TableRecord>,
+    ) -> Arc<TableRecord> {
+        std::mem::replace(self.records.get_mut(table_id).expect("the table exists"), table)
+    }
+
+    /// The part of `table` in the backlog of the settled tables, if it is one.
+    pub(super) fn measure_settled_table(
+        &self,
+        table_id: TableId,
+        table: &TableRecord,
+    ) -> Option<Backlog> {
+        (!self.unsettled_ids.contains(&table_id)).then(|| measure_backlog(table))
+    }
+
+    /// Makes a settled table unsettled. `backlog` is from before its update.
+    pub(super) fn record_update(&mut self, table_id: TableId, backlog: Backlog) {
+        self.unsettled_ids.insert(table_id);
+        update_backlog(&mut self.settled_backlog, backlog, u64::wrapping_sub);
+    }
+
     pub fn get_unsettled_ids(&self) -> &OrdSet<TableId> {
         &self.unsettled_ids
     }
@@ -57,14 +81,14 @@ impl TableMap {
         if !self.unsettled_ids.contains(&table_id)
             && let Some(table) = self.records.get(&table_id)
         {
-            self.unsettled_ids.insert(table_id);
-            update_backlog(&mut self.settled_backlog, table, u64::wrapping_sub);
+            self.record_update(table_id, measure_backlog(table));
         }
     }
 
     pub(super) fn mark_settled(&mut self, table_id: TableId) {
         if self.unsettled_ids.remove(&table_id).is_some() {
-            update_backlog(&mut self.settled_backlog, &self.records[&table_id], u64::wrapping_add);
+            let backlog = measure_backlog(&self.records[&table_id]);
+            update_backlog(&mut self.settled_backlog, backlog, u64::wrapping_add);
         }
     }
 
@@ -72,21 +96,35 @@ impl TableMap {
     pub(super) fn compute_backlog(&self) -> Backlog {
         let mut backlog = self.settled_backlog;
         for table_id in &self.unsettled_ids {
-            update_backlog(&mut backlog, &self.records[table_id], u64::wrapping_add);
+            update_backlog(
+                &mut backlog,
+                measure_backlog(&self.records[table_id]),
+                u64::wrapping_add,
+            );
         }
         backlog
     }
 }
 
-fn update_backlog(backlog: &mut Backlog, table: &TableRecord, update: fn(u64, u64) -> u64) {
+fn measure_backlog(table: &TableRecord) -> Backlog {
     let (status, oldest_version) = (table.get_status(), table.history.get_oldest_version());
-    let archived_version = status.archived_version.max(oldest_version);
+    Backlog {
+        table_count: 1,
+        fragment_count: status.fragment_count,
+        recent_version_count: status.version.0 - oldest_version.0,
+        unarchived_version_count: status.version.0 - status.archived_version.max(oldest_version).0,
+        garbage_file_count: status.garbage_file_count,
+        ..Backlog::default()
+    }
+}
+
+fn update_backlog(backlog: &mut Backlog, part: Backlog, update: fn(u64, u64) -> u64) {
     for (total, count) in [
-        (&mut backlog.table_count, 1),
-        (&mut backlog.fragment_count, status.fragment_count),
-        (&mut backlog.recent_version_count, status.version.0 - oldest_version.0),
-        (&mut backlog.unarchived_version_count, status.version.0 - archived_version.0),
-        (&mut backlog.garbage_file_count, status.garbage_file_count),
+        (&mut backlog.table_count, part.table_count),
+        (&mut backlog.fragment_count, part.fragment_count),
+        (&mut backlog.recent_version_count, part.recent_version_count),
+        (&mut backlog.unarchived_version_count, part.unarchived_version_count),
+        (&mut backlog.garbage_file_count, part.garbage_file_count),
     ] {
         *total = update(*total, count);
     }
