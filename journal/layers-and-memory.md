@@ -76,3 +76,9 @@ The medians are 2% higher, which is within the spread.
   61 s, by how many were still cached. It now reads the key column: 12 s.
 - A 2 MiB chunk counted as large on a 192 MiB node, where its own write had filled the large pool, so
   the upload never ended. Only a check with real small nodes found it.
+
+## The catalog's modules
+
+Most of the catalog's top-level modules were in one import cycle, because `Context` held a type from a file that also had the job which uses `Context`.
+Each such file is now split into the type and the job, and `ArchivedConflicts` holds its own three handles. `tests/test_layers.py` reads the `crate::` paths of the
+catalog and the server, and refuses a cycle between top-level modules. It does not check the files within a module, or a path that starts with `super::`.
