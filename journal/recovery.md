@@ -64,7 +64,8 @@ So the code has not shrunk. The lease and the check for a copied bucket, 630 lin
 - Three voters that were all rolled back hid the archive with their next object (`rolled_back_voters_hide_archive`).
   A comparison before each leader's first object still let it acknowledge reused versions until then (`rolled_back_voters_reuse_version`).
   Now no voter has an ownership lease until a leader has compared, and a borrowed lease passes that on. So only a restart of all voters waits for a LIST.
-  If their first leader is cut off from the store, commits wait until it has handed over.
+  If their first leader is cut off from the store, another voter reads the newest object's id and stamp for it. Commits used to wait 8 s for its hand-over, also after quick restarts in turn.
+  Borrowing at a voter's start only narrows that: the one voter that knows the result can be killed before it tells another. A follower that compares its own state was rejected by reasoning, since the leader's log may be the old one.
 - A 403 on that LIST was taken for a damaged archive, and passed the check (`refused_listing_hides_sole_voter_rollback`). Only a malformed object does now.
 - After a takeover that the log did not record, a declaration made the cluster unrestorable
   (`declaration_blocks_repeated_restore`). The claim now reads the takeover from the owner marker.

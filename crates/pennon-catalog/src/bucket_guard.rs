@@ -1,6 +1,6 @@
 //! The task of every voter that verifies its bucket and renews its ownership lease.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use pennon_core::{Error, Result, encoding::Packed, ensure, error};
@@ -11,7 +11,9 @@ use pennon_transport::{decode_message, encode_message};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
+    bucket_state::LentLease,
     context::Context,
+    incarnation::verify_log_through_voters,
     leader::Leader,
     ownership::{Owner, claim_bucket, has_own_archive, read_owner},
 };
@@ -39,6 +41,7 @@ pub(crate) async fn guard_bucket(
         biased;
         cause = verify_and_renew => cause?,
         never = borrow_leases(context, network) => match never {},
+        cause = verify_log_without_store(context, &get_leader) => cause,
     };
     context.bucket.set_fence(&cause);
     // The restore that has replaced the marker waits for this lease, and then reads the archive. A
@@ -183,26 +186,52 @@ async fn find_foreign_bucket(
 }
 
 /// Takes over the leases of other voters, so that a leader which alone cannot reach the store stops
-/// no commit, even if it has not reached the store since its start. A lent lease also shows that
-/// the log reaches the archive.
+/// no commit, even if it has not reached the store since its start. A voter also learns here that
+/// the log reaches the archive, after which its own reads of the marker grant leases.
 async fn borrow_leases(context: &Context, network: &dyn Network) -> Infallible {
     let interval = get_renewal_interval(context);
     let borrow_lease = async |address: String| -> Result<()> {
         let started_at = context.bucket.get_timestamp();
         let request = encode_message(&context.get_cluster_id()?)?.into_bytes();
         let reply = network.call(&address, method::GET_OWNERSHIP_LEASE, request, interval / 2);
-        context.bucket.borrow_lease(started_at, decode_message(&reply.await?)?);
-        if !context.bucket.get_remaining_lease().is_zero() && context.log_check.set(()).is_ok() {
+        let lease: LentLease = decode_message(&reply.await?)?;
+        if lease.is_log_verified && context.log_check.set(()).is_ok() {
             context.bucket.renewal_request.notify_one();
         }
+        context.bucket.borrow_lease(started_at, lease);
         Ok(())
     };
+    let mut borrowed_at = Instant::now();
     loop {
-        sleep(interval / 2).await;
-        if context.bucket.get_remaining_lease() < interval * 2 {
+        sleep(RETRY_DELAY.min(interval / 2)).await;
+        let remaining_lease = context.bucket.get_remaining_lease();
+        if remaining_lease.is_zero() && context.has_claimed_bucket()
+            || remaining_lease < interval * 2 && borrowed_at.elapsed() >= interval / 2
+        {
             join_all(context.list_member_addresses().into_iter().map(borrow_lease)).await;
+            borrowed_at = Instant::now();
         }
     }
+}
+
+/// No voter has a lease until a leader has compared the log with the archive. Returns only if that
+/// fences the node.
+async fn verify_log_without_store(
+    context: &Context,
+    get_leader: impl Fn() -> Option<Arc<Leader>>,
+) -> Error {
+    while !context.log_check.initialized() {
+        sleep(RETRY_DELAY).await;
+        if get_leader().is_some()
+            && context.has_claimed_bucket()
+            && context.bucket.get_own_fingerprint(true).is_none()
+            && verify_log_through_voters(context).await.is_err()
+            && let Err(cause) = context.bucket.check_not_fenced()
+        {
+            return cause;
+        }
+    }
+    pending().await
 }
 
 fn get_renewal_interval(context: &Context) -> Duration {

@@ -33,6 +33,9 @@ pub(crate) struct LentLease {
     #[serde(with = "pennon_core::encoding::packed")]
     remainder: Duration,
     fingerprint: Option<BucketFingerprint>,
+    /// Whether the lender knows that the log reaches the archive, which it may without a lease.
+    #[serde(default)]
+    pub is_log_verified: bool,
 }
 
 #[derive(Default)]
@@ -101,11 +104,12 @@ impl BucketState {
     }
 
     /// The reply to a voter that borrows the lease.
-    pub fn lend_lease(&self) -> Result<LentLease> {
+    pub fn lend_lease(&self, is_log_verified: bool) -> Result<LentLease> {
         self.check_not_fenced()?;
         Ok(LentLease {
             remainder: self.get_remaining_lease(),
             fingerprint: self.get_fingerprint(true),
+            is_log_verified,
         })
     }
 
@@ -184,7 +188,11 @@ mod tests {
     #[tokio::test]
     async fn borrowed_lease_allows_no_write_to_an_unverified_bucket() {
         let bucket = BucketState::new(std::sync::Arc::new(|| 0));
-        let lease = LentLease { remainder: Duration::from_secs(3600), fingerprint: None };
+        let lease = LentLease {
+            remainder: Duration::from_secs(3600),
+            fingerprint: None,
+            is_log_verified: true,
+        };
         bucket.borrow_lease(bucket.get_timestamp(), lease);
         bucket.set_shared();
         bucket.wait_for_lease().await.unwrap();

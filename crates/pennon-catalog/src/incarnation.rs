@@ -4,8 +4,13 @@
 //! with its writer's. A log entry reserves the object's id after the last entry that the object
 //! holds. So a log has all of the archive if it has the newest object's incarnation and reservation.
 
+use std::time::Duration;
+
+use futures::{StreamExt, stream::FuturesUnordered};
 use pennon_core::{ErrorKind, Result, error, layout::get_incarnation_key};
-use pennon_store::Priority;
+use pennon_proto::catalog::method;
+use pennon_store::{Priority, Store};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     archive::{Stamp, encode_block, find_newest_object_id, read_trailer},
@@ -13,6 +18,9 @@ use crate::{
     leader_handle::LeaderHandle,
     state::{CatalogState, RecoveryStep},
 };
+
+/// Covers the reads of the owner marker, the listing and the trailer, with their retries.
+const ARCHIVE_END_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Whether a forced admission has taken effect since the last recovery.
 pub(crate) fn needs_recovery(context: &Context) -> bool {
@@ -39,6 +47,31 @@ pub(crate) async fn take_incarnation(leader: &LeaderHandle, previous_number: u64
     }
 }
 
+/// The newest archive object, where that is not the last one of the leader's state.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ArchiveEnd {
+    object_id: u64,
+    stamp: Option<Stamp>,
+    /// Whether a restore of this cluster wrote the owner marker.
+    is_takeover: bool,
+}
+
+/// `None` if the archive is empty, or ends with object `known_id`.
+pub(crate) async fn read_archive_end(
+    store: &Store,
+    known_id: Option<u64>,
+    is_takeover: bool,
+) -> Result<Option<ArchiveEnd>> {
+    let newest_id = find_newest_object_id(store, known_id.unwrap_or(0)..=u64::MAX).await?;
+    let Some(object_id) = newest_id.filter(|_| newest_id != known_id) else { return Ok(None) };
+    let stamp = match read_trailer(store, object_id).await {
+        // A later release wrote it, so it is not damaged, and only its stamp is unknown.
+        Err(error) if error.kind == ErrorKind::Unsupported && !error.is_from_store => None,
+        result => result?.stamp,
+    };
+    Ok(Some(ArchiveEnd { object_id, stamp, is_takeover }))
+}
+
 /// The newest archive object, if this cluster wrote it and the log does not reach it. Only a leader
 /// can tell. `is_takeover` is whether a restore of this cluster wrote the owner marker.
 pub(crate) async fn find_missed_object_id(
@@ -46,13 +79,12 @@ pub(crate) async fn find_missed_object_id(
     is_takeover: bool,
 ) -> Result<Option<u64>> {
     let known_id = context.replica.state.lock().archive.last_object_id;
-    let newest_id = find_newest_object_id(&context.store, known_id.unwrap_or(0)..=u64::MAX).await?;
-    let Some(object_id) = newest_id.filter(|_| newest_id != known_id) else { return Ok(None) };
-    let stamp = match read_trailer(&context.store, object_id).await {
-        // A later release wrote it, so it is not damaged, and only its stamp is unknown.
-        Err(error) if error.kind == ErrorKind::Unsupported && !error.is_from_store => None,
-        result => result?.stamp,
-    };
+    compare_log(context, read_archive_end(&context.store, known_id, is_takeover).await?).await
+}
+
+/// As [`find_missed_object_id`], after any voter has read `end`.
+async fn compare_log(context: &Context, end: Option<ArchiveEnd>) -> Result<Option<u64>> {
+    let Some(ArchiveEnd { object_id, stamp, is_takeover }) = end else { return Ok(None) };
     // The object may be that of a later leader.
     context.raft.read_index().await?;
     let (state, cluster_id) = (context.replica.clone_state(), context.get_cluster_id()?);
@@ -82,12 +114,36 @@ fn is_object_missed(
 /// Fences the node if its log is behind the archive, as after a rollback of every disk. It passes
 /// once for all running voters, because the restart rule keeps the log complete from then on.
 pub(crate) async fn verify_log(context: &Context, is_takeover: bool) -> Result<()> {
-    let verify = async || {
+    verify_log_with(context, find_missed_object_id(context, is_takeover)).await
+}
+
+/// As [`verify_log`], for a leader that does not reach the store. Another voter reads the archive.
+pub(crate) async fn verify_log_through_voters(context: &Context) -> Result<()> {
+    let known_id = context.replica.state.lock().archive.last_object_id;
+    let ask_voter = async |(node_id, address): (_, String)| {
+        let method = method::READ_ARCHIVE_END;
+        context.call_member(node_id, &address, method, known_id, ARCHIVE_END_TIMEOUT).await
+    };
+    let mut replies =
+        FuturesUnordered::from_iter(context.list_other_members().into_iter().map(ask_voter));
+    while let Some(reply) = replies.next().await {
+        if let Ok(end) = reply {
+            return verify_log_with(context, compare_log(context, end)).await;
+        }
+    }
+    Err(error!(Unavailable, "no other voter has read the archive"))
+}
+
+async fn verify_log_with(
+    context: &Context,
+    missed_object_id: impl Future<Output = Result<Option<u64>>>,
+) -> Result<()> {
+    let verify = async {
         // The recovery makes the same comparison, and has the operator's consent to a loss.
         if needs_recovery(context) {
             return Ok(());
         }
-        match find_missed_object_id(context, is_takeover).await {
+        match missed_object_id.await {
             Ok(None) => {}
             Ok(Some(object_id)) => {
                 let cause = error!(
@@ -103,7 +159,7 @@ pub(crate) async fn verify_log(context: &Context, is_takeover: bool) -> Result<(
         }
         Ok(())
     };
-    context.log_check.get_or_try_init(|| Box::pin(verify())).await.copied()
+    context.log_check.get_or_try_init(|| Box::pin(verify)).await.copied()
 }
 
 /// Raises the next archive object's id above all that the bucket has: at the cluster's creation,

@@ -37,6 +37,7 @@ use crate::{
     leader::Leader,
     leader_transfer::find_successor_as_relay,
     machine::{Machine, Replica},
+    ownership::read_own_archive_end,
     placement::NodeMonitor,
     queries::load_retained_state,
     state::MARK_LIFETIME_MS,
@@ -417,6 +418,15 @@ impl CatalogNode {
         }
     }
 
+    /// A voter's connection may be on Raft's thread, which must drive no store request.
+    async fn read_store<T: Send + 'static>(
+        &self,
+        read: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let task = AbortOnDropHandle::new(self.context.threads.background.spawn(read));
+        task.await.map_err(|cause| error!(Unavailable, "{cause}"))?
+    }
+
     /// Transfers leadership if this node leads, then stops. Keep serving until it returns.
     pub async fn shutdown(&self) {
         // With every commit archived, a sole voter's next start detects any loss on its disk.
@@ -476,7 +486,7 @@ impl Handler for CatalogNode {
             }
             method::GET_OWNERSHIP_LEASE => {
                 self.state.check_cluster_id(decode_message(&body)?)?;
-                encode_message(&context.bucket.lend_lease()?)
+                encode_message(&context.bucket.lend_lease(context.log_check.initialized())?)
             }
             method::READ_CLOCKS => {
                 let leader_estimate_ms = self.state.decode_member_request(&body)?;
@@ -500,19 +510,19 @@ impl Handler for CatalogNode {
             method::FIND_BUCKET_TOKEN => {
                 let (cluster_id, Packed(token)) = decode_message(&body)?;
                 self.state.check_cluster_id(cluster_id)?;
-                // The connection may be on Raft's thread, which must drive no store request.
                 let store = context.store.clone();
-                let read = context
-                    .threads
-                    .background
-                    .spawn(async move { store.has_bucket_token(token).await });
-                let is_present = AbortOnDropHandle::new(read)
-                    .await
-                    .map_err(|cause| error!(Unavailable, "{cause}"))??;
+                let read = async move { store.has_bucket_token(token).await };
+                let is_present = self.read_store(read).await?;
                 encode_message(&BucketTokenReply {
                     is_present,
                     is_verified: context.bucket.is_shared(),
                 })
+            }
+            method::READ_ARCHIVE_END => {
+                let (known_id, context) =
+                    (self.state.decode_member_request(&body)?, context.clone());
+                let read = async move { read_own_archive_end(&context, known_id).await };
+                encode_message(&self.read_store(read).await?)
             }
             method::GET_RELEASE => {
                 self.state.decode_member_request::<()>(&body)?;

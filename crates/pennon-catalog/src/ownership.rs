@@ -17,7 +17,7 @@ use crate::{
     config::{DEFAULT_OWNERSHIP_LEASE_MS, MEMBER_REQUEST_TIMEOUT},
     contacts::Link,
     context::Context,
-    incarnation::verify_log,
+    incarnation::{ArchiveEnd, read_archive_end, verify_log},
     leader_handle::LeaderHandle,
     state::{CatalogState, RecoveryStep},
 };
@@ -83,6 +83,16 @@ pub(crate) async fn read_owner(context: &Context) -> Result<Owner> {
         Some(marker) if marker.previous_lease_ms > 0 => Owner::Takeover,
         Some(_) => Owner::Claim,
     })
+}
+
+/// For a leader that does not reach the store. It fails unless this node's bucket is the cluster's.
+pub(crate) async fn read_own_archive_end(
+    context: &Context,
+    known_id: Option<u64>,
+) -> Result<Option<ArchiveEnd>> {
+    let owner = read_owner(context).await?;
+    ensure!(owner.is_own(), Unavailable, "{OWNER_KEY} does not name this cluster");
+    read_archive_end(&context.store, known_id, owner == Owner::Takeover).await
 }
 
 async fn read_marker(context: &Context) -> Result<Option<Marker>> {

@@ -59,6 +59,9 @@ pub mod method {
     pub const READ_CLOCKS: u8 = 160;
     /// Any node. A cluster id and the `u128` token that the sender has written, to `BucketTokenReply`.
     pub const FIND_BUCKET_TOKEN: u8 = 152;
+    /// The request of `GET_CONTACTS` and the id of the leader's last archive object, to any newer one
+    /// that the node finds in the store.
+    pub const READ_ARCHIVE_END: u8 = 153;
     /// A cluster id and the node's id, to when the node last had contact with cache nodes and the store.
     pub const GET_CONTACTS: u8 = 161;
     /// Any node. `AppliedStateRequest` to `TableState`.

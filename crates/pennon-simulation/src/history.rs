@@ -119,6 +119,8 @@ pub struct Pin {
 #[derive(Debug, Default)]
 pub struct Table {
     pub location: String,
+    /// When its acknowledged declaration was sent. 0 if none was acknowledged.
+    pub declaration_sent_at_ms: u64,
     /// The acknowledgements of its declaration.
     pub declared_at: Vec<Timestamp>,
     pub drop_sent_at: Option<Timestamp>,

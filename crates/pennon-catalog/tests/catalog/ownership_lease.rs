@@ -1,10 +1,12 @@
 //! What a catalog may do without the store, and after a restore that it has not noticed.
 
-use std::{sync::Arc, time::Duration};
+use std::{fs, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use pennon_catalog_client::{CatalogClient, CatalogClientConfig};
-use pennon_core::{ApiKeyInfo, FileLocation, Grant, NamespacePath, NodeId, Permission, Version};
+use pennon_core::{
+    ApiKeyInfo, FileLocation, Grant, NamespacePath, NodeId, Permission, TableInfo, Version,
+};
 use pennon_proto::catalog::{ClusterIdentity, Command, LeaseKind};
 use pennon_store::{OWNER_KEY, Priority, Store, StoreConfig};
 use pennon_store_sim::{Behavior, StoreSim};
@@ -82,6 +84,8 @@ async fn leader_that_restarted_without_the_store_commits_and_admits_cache_nodes(
     let mut cluster = Cluster::start(3).await;
     let writer = Writer::connect(&cluster).await;
     let table = writer.create_table("t", None).await;
+    // The second version of a new table may need an archive, which this leader cannot write.
+    writer.execute(Command::Archive).await.unwrap();
     let owner_marker = cluster.store.get(OWNER_KEY, Priority::Demand).await.unwrap();
     let (_directory, _simulator, failing_store) = start_store(OUTAGE).await;
     let healthy_store = cluster.store.clone();
@@ -99,9 +103,6 @@ async fn leader_that_restarted_without_the_store_commits_and_admits_cache_nodes(
         if has_store && leader_id != Some(node_id) {
             break;
         }
-        // The others borrow their first lease within a renewal interval of their start. If none has,
-        // this is like a restart of all voters, after which only a leader with the store gets one.
-        tokio::time::sleep(Duration::from_secs(3)).await;
         cluster.store = if has_store { healthy_store.clone() } else { failing_store.clone() };
         cluster.kill_node(node_id);
         cluster.start_node(node_id).await;
@@ -116,6 +117,72 @@ async fn leader_that_restarted_without_the_store_commits_and_admits_cache_nodes(
     let config = CatalogClientConfig { verify_cluster, ..cluster.build_client_config() };
     let client = CatalogClient::start(config, Arc::new(())).unwrap();
     wait_until("a read barrier", async || client.pass_read_barrier().await.is_ok()).await;
+}
+
+/// Stops all voters. Voter 3 lacks the last commit, so it cannot be the next leader.
+async fn stop_with_lagging_third_voter(cluster: &mut Cluster, writer: &Writer, table: &TableInfo) {
+    wait_until("the admission of every voter", async || {
+        let status = writer.client.get_status().await;
+        status.is_ok_and(|status| status.members.iter().all(|member| member.is_admitted))
+    })
+    .await;
+    cluster.kill_node(NodeId(3));
+    writer.client.commit(writer.build_key_append(table, 1, rand::random())).await.unwrap();
+    writer.execute(Command::Archive).await.unwrap();
+    cluster.kill_node(NodeId(1));
+    cluster.kill_node(NodeId(2));
+}
+
+async fn start_voters(cluster: &mut Cluster, stores: [&Arc<Store>; 3]) {
+    for (node_id, store) in (1..).map(NodeId).zip(stores) {
+        cluster.store = store.clone();
+        cluster.start_node(node_id).await;
+    }
+}
+
+#[tokio::test]
+async fn first_leader_without_the_store_commits_after_a_restart_of_all_voters() {
+    let mut cluster = Cluster::start(3).await;
+    let writer = Writer::connect(&cluster).await;
+    let table = writer.create_table("t", None).await;
+    let (_directory, _simulator, failing_store) = start_store(OUTAGE).await;
+    let healthy_store = cluster.store.clone();
+    stop_with_lagging_third_voter(&mut cluster, &writer, &table).await;
+
+    start_voters(&mut cluster, [&failing_store, &failing_store, &healthy_store]).await;
+    writer.client.commit(writer.build_key_append(&table, 1, 1)).await.unwrap();
+    assert_ne!(writer.client.get_status().await.unwrap().leader_id, Some(NodeId(3)));
+}
+
+#[tokio::test]
+async fn first_leader_without_the_store_finds_the_rollback_of_all_voters() {
+    let mut cluster = Cluster::start(3).await;
+    let writer = Writer::connect(&cluster).await;
+    let table = writer.create_table("t", None).await;
+    let (_directory, _simulator, failing_store) = start_store(OUTAGE).await;
+    let healthy_store = cluster.store.clone();
+    stop_with_lagging_third_voter(&mut cluster, &writer, &table).await;
+    let old_directory = TempDir::new().unwrap();
+    for name in ["1", "2", "3"] {
+        let target = old_directory.path().join(name);
+        fs::create_dir(&target).unwrap();
+        for entry in fs::read_dir(cluster.directory.path().join(name)).unwrap().flatten() {
+            fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+        }
+    }
+    start_voters(&mut cluster, [&healthy_store; 3]).await;
+    stop_with_lagging_third_voter(&mut cluster, &writer, &table).await;
+
+    cluster.directory = old_directory;
+    start_voters(&mut cluster, [&failing_store, &failing_store, &healthy_store]).await;
+    let failure = tokio::select! {
+        failure = cluster.wait_for_failure(NodeId(1)) => failure,
+        failure = cluster.wait_for_failure(NodeId(2)) => failure,
+        Ok(result) = writer.client.commit(writer.build_key_append(&table, 1, 1)) => {
+            panic!("the old log has committed {result:?}")
+        }
+    };
+    assert!(failure.message.contains("lacks changes that archive object"), "{failure}");
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use pennon_core::TableId;
 use rand::{random, random_range};
 
 use super::failover::measure_failover;
@@ -10,9 +11,11 @@ use crate::cluster::{CACHE_IDS, Cluster};
 use crate::environment::HostId;
 use crate::environment::network::{MessageFaults, NETWORK};
 use crate::environment::store::CUT_OFF_HOSTS;
-use crate::history::{HISTORY, count_event};
+use crate::environment::system::{convert_to_elapsed_ms, get_elapsed_ms};
+use crate::history::{HISTORY, History, Outcome, count_event};
 use crate::workload::LAGGING_NODE_MESSAGE;
 
+const ARCHIVE_PREFIX: &str = "_pennon/archive/";
 /// Three links between voters, three to the cache nodes and three to the store.
 pub const THREE_VOTER_PARTITION_COUNT: u64 = 1 << 9;
 
@@ -77,8 +80,14 @@ pub fn cut_links(cluster: &mut Cluster, seed: u64) -> Result<()> {
         let has_lease = list_linked_ids(voter_id).any(|id| !storeless_ids.contains(id));
         has_quorum(voter_id) && has_lease && is_linked(voter_id, CACHE_IDS[0])
     };
-    cluster.run_for(20_000)?;
-    let leader = cluster.find_leader();
+    let (mut leader, mut elected_at_ms) = (cluster.find_leader(), 0);
+    let settled_at_ms = get_elapsed_ms() + 20_000;
+    cluster.wait_until("the time has passed", u64::MAX, |cluster| {
+        if cluster.find_leader() != leader {
+            (leader, elected_at_ms) = (cluster.find_leader(), get_elapsed_ms());
+        }
+        get_elapsed_ms() >= settled_at_ms
+    })?;
     // A repeat of an earlier write may have outlived its transaction id.
     let earlier_ids = BTreeSet::from_iter(HISTORY.lock().writes.keys().map(|(id, _)| *id));
     // Two transfers of a leader without the store are less than this far apart.
@@ -100,20 +109,25 @@ pub fn cut_links(cluster: &mut Cluster, seed: u64) -> Result<()> {
         let history = HISTORY.lock();
         let mut outcomes =
             history.outcomes.iter().filter(|it| !earlier_ids.contains(&it.transaction_id));
-        // A new leader cannot tell whether an inherited archive lists a table as only declared. If no
-        // voter can archive, the table's second version waits, since a recovery could reuse it.
-        let may_wait = leader.is_some_and(|(leader_id, _)| leader_id != voter_ids[0])
-            && !voter_ids.iter().any(can_archive);
-        let waiting_outcomes = history.outcomes.iter().filter(|it| {
-            it.result.as_ref().is_err_and(|it| {
-                may_wait
-                    && it.message.starts_with("version 2 of table")
-                    && it.message.ends_with("must wait until earlier ones are archived")
-            })
-        });
-        let waiting_table_ids = BTreeSet::from_iter(waiting_outcomes.map(|it| it.table_id));
+        // If no voter can archive, the second version of a table that an archive may list as only
+        // declared waits, since a recovery could reuse the number. Its writes then outlive their ids.
+        let is_waiting = |table_id: &TableId| {
+            let refusal = format!("version 2 of table {table_id} must wait until");
+            let is_refusal =
+                |it: &Outcome| it.result.as_ref().is_err_and(|it| it.message.starts_with(&refusal));
+            !voter_ids.iter().any(can_archive)
+                && may_be_archived_as_declared(&history, *table_id, elected_at_ms)
+                && history.outcomes.iter().any(is_refusal)
+        };
+        let waiting_ids = Vec::from_iter(history.tables.keys().copied().filter(is_waiting));
+        let is_archive_wait = |outcome: &Outcome| {
+            waiting_ids.iter().any(|id| history.writes.contains_key(&(outcome.transaction_id, *id)))
+                && outcome.result.as_ref().is_err_and(|it| {
+                    it.message.starts_with("version 2 of table") || it.is_transaction_forgotten()
+                })
+        };
         let failure = outcomes.find(|it| {
-            !waiting_table_ids.contains(&it.table_id)
+            !is_archive_wait(it)
                 && (it.result.as_ref())
                     .is_err_and(|it| it.kind.is_transient() && it.message != LAGGING_NODE_MESSAGE)
         });
@@ -121,6 +135,26 @@ pub fn cut_links(cluster: &mut Cluster, seed: u64) -> Result<()> {
     }
     CUT_OFF_HOSTS.lock().clear();
     Ok(())
+}
+
+/// Whether the table is older than the leader, or an archive object was reserved between the table's
+/// declaration and its first version.
+fn may_be_archived_as_declared(history: &History, table_id: TableId, elected_at_ms: u64) -> bool {
+    let declared_at_ms = history.tables[&table_id].declaration_sent_at_ms;
+    let mut acknowledgements = history.iter_acknowledgements().map(|it| it.0);
+    let creation = acknowledgements.find(|it| it.table_id == table_id);
+    let created_at_ms = creation.map_or(u64::MAX, |it| it.span.end.time_ms);
+    // An object's id is a time before its reservation, and its first write follows that.
+    let mut object_ids = BTreeSet::new();
+    declared_at_ms <= elected_at_ms
+        || history.store_writes.iter().any(|write| {
+            let object_id = write.key.strip_prefix(ARCHIVE_PREFIX).and_then(|id| id.parse().ok());
+            object_id.is_some_and(|object_id| {
+                object_ids.insert(object_id)
+                    && declared_at_ms <= write.time_ms
+                    && convert_to_elapsed_ms(object_id) <= created_at_ms
+            })
+        })
 }
 
 /// Three of five voters lag and have voted in failed elections. Only one of them then reaches a

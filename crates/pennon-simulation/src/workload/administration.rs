@@ -21,9 +21,12 @@ pub async fn create_table(node: Arc<CacheNode>) -> Option<()> {
         Some(table_id) => metadata.tables[table_id].clone(),
         None => {
             let command = Command::DeclareTable { name, retention_s: None, properties: [].into() };
+            let sent_at_ms = get_elapsed_ms();
             let info = node.catalog.execute(command).await.ok()?.into_table().ok()?;
-            let timestamp = get_timestamp();
-            HISTORY.lock().tables.entry(info.id).or_default().declared_at.push(timestamp);
+            let (timestamp, mut history) = (get_timestamp(), HISTORY.lock());
+            let table = history.tables.entry(info.id).or_default();
+            table.declaration_sent_at_ms = sent_at_ms;
+            table.declared_at.push(timestamp);
             info
         }
     };
