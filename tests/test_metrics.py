@@ -1,12 +1,16 @@
 """The metrics and the log show where the time of a request went."""
 
 import json
+import os
 import re
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
 from cluster import Api, Cluster, RemoteTable, run_command, start_cluster, wait_until
+from node_process import read_metric, start_node, stop_node
 from rolling import repeat_in_background
 from rows import make_rows
 
@@ -81,6 +85,33 @@ def test_top_lists_the_hot_table_first_and_status_shows_each_node(tmp_path: Path
         cluster.api_key = cluster.api.create_key("reader", [], "read").api_key
         with pytest.raises(RuntimeError, match="lacks the Admin permission"):
             run_command(cluster, "top")
+
+
+def test_top_names_a_throttled_table_and_shows_a_refilled_node(tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--cache-nodes=2") as cluster, ThreadPoolExecutor() as executor:
+        database = pennon.connect(cluster.url, api_key=cluster.api_key)
+        # Over 1 MiB, so the file is in the table's directory.
+        rows = [{"id": index, "payload": os.urandom(4096)} for index in range(512)]
+        table = database.create_table("large", rows, primary_key="id")
+
+        def list_column(name: str) -> list[Any]:
+            return [node[name] for node in run_command(cluster, "top")["nodes"]]
+
+        assert list_column("throttled") == [[], []]
+        assert list_column("slow_disk_percent") == [0, 0]
+        cluster.set_store_behavior(prefix_rate_limit=[1e6, 0])
+        write = executor.submit(table.upsert, rows)
+        wait_until(lambda: any("large" in it for it in list_column("throttled")), "it is listed")
+        cluster.set_store_behavior(prefix_rate_limit=[1e6, 1e6])
+        write.result()
+
+        node = cluster.get_nodes("cache")[1]
+        stop_node(node)
+        restarted_at = time.time()
+        with start_node(node) as node:
+            wait_until(lambda: list_column("copied_mib")[1], "the node has refilled")
+            assert list_column("uptime_s")[1] <= time.time() - restarted_at
+            assert restarted_at <= read_metric(node, "process_start_time_seconds") <= time.time()
 
 
 def test_administrative_changes_are_logged_with_their_key(tmp_path: Path) -> None:

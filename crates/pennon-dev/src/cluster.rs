@@ -26,7 +26,7 @@ use tokio::{
 use crate::{
     ClusterOptions, NodeInfo, Role,
     layout::{ClusterState, write_private_file},
-    node_config::{create_certificate, write_config_files},
+    node_config::{create_certificate, create_credential_variables, write_config_files},
     paced_deletion::delete_directory,
     process::{read_log_tail, spawn_node},
 };
@@ -115,6 +115,10 @@ impl LocalCluster {
         let ca_file =
             options.uses_tls.then(|| create_certificate(&options.data_dir)).transpose()?;
         write_config_files(&options, &state, &nodes, &store, ca_file.as_deref())?;
+        if options.uses_temporary_credentials {
+            let variables = create_credential_variables(&options.data_dir, &store)?;
+            nodes.iter_mut().for_each(|node| node.credential_variables.clone_from(&variables));
+        }
         let max_member_id = NodeId((options.catalog_node_count + options.cache_node_count) as u64);
         let create_process = |info: NodeInfo| {
             let membership =

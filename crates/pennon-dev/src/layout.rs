@@ -61,6 +61,9 @@ pub struct NodeInfo {
     pub log_file: PathBuf,
     #[serde(skip)]
     pub(crate) http_address: Option<SocketAddr>,
+    /// If there are any, they replace all `AWS_*` variables of the node's environment.
+    #[serde(skip)]
+    pub(crate) credential_variables: Vec<(&'static str, std::ffi::OsString)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -161,6 +164,7 @@ impl ClusterState {
             },
             rpc_address,
             http_address,
+            credential_variables: Vec::new(),
             metrics_address: self.assign_address(format!("{name}-metrics"))?,
             config_file,
             log_file: options.data_dir.join(format!("{name}.log")),

@@ -1,6 +1,9 @@
 //! Generates the configuration file of each node.
 
-use std::path::{Path, PathBuf};
+use std::{
+    ffi::OsString,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Result;
 use serde_json::{Value, json};
@@ -54,6 +57,8 @@ pub(crate) fn write_config_files(
             config["rpc_address"] = json!(node.rpc_address);
             config["cluster_secret"] = json!(state.cluster_secret);
             config["store"] = json!(store);
+            config["store"]["use_environment_credentials"] =
+                json!(options.uses_temporary_credentials);
             if let Some(zone) = &node.zone {
                 config["zone"] = json!(zone);
             }
@@ -67,6 +72,20 @@ pub(crate) fn write_config_files(
         write_private_file(&node.config_file, toml::to_string(&config)?.as_bytes())?;
     }
     Ok(())
+}
+
+/// Returns the variables with which a node asks the simulator for temporary credentials.
+pub(crate) fn create_credential_variables(
+    data_dir: &Path,
+    store: &StoreAccess,
+) -> Result<Vec<(&'static str, OsString)>> {
+    let token_file = data_dir.join("credential-token");
+    write_private_file(&token_file, format!("Bearer {}", store.secret_access_key).as_bytes())?;
+    let url = format!("{}/_control/credentials", store.endpoint);
+    Ok(vec![
+        ("AWS_CONTAINER_CREDENTIALS_FULL_URI", url.into()),
+        ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", token_file.into()),
+    ])
 }
 
 /// Returns the path of a self-signed certificate for loopback. Its key is beside it.

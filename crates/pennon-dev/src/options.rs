@@ -60,6 +60,8 @@ pub struct ClusterOptions {
     pub catalog_proxy: Option<CatalogProxy>,
     /// Generates a self-signed certificate, and turns on TLS on the catalog and cache nodes.
     pub uses_tls: bool,
+    /// Gives the nodes the simulator's expiring credentials. A node's `command` then needs their variables.
+    pub uses_temporary_credentials: bool,
 }
 
 impl ClusterOptions {
@@ -80,6 +82,7 @@ impl ClusterOptions {
             store_overrides: ConfigOverrides::default(),
             catalog_proxy: None,
             uses_tls: false,
+            uses_temporary_credentials: false,
         })
     }
 }

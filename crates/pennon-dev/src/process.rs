@@ -35,15 +35,15 @@ pub(crate) fn spawn_node(node: &NodeInfo, extra_arguments: &[&str]) -> Result<Ch
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     // A terminal's Ctrl-C then reaches only the parent, which stops the nodes in order.
     command.process_group(0);
-    // These variables would override the node's configuration file.
-    for (name, _) in std::env::vars_os() {
-        if name
-            .to_str()
-            .is_some_and(|name| name.starts_with("PENNON_") && !name.starts_with("PENNON_LOG"))
-        {
-            command.env_remove(name);
-        }
+    // These variables would override the node's configuration file or its credentials.
+    let is_override = |name: &str| {
+        name.starts_with("PENNON_") && !name.starts_with("PENNON_LOG")
+            || name.starts_with("AWS_") && !node.credential_variables.is_empty()
+    };
+    for (name, _) in std::env::vars_os().filter(|it| it.0.to_str().is_some_and(is_override)) {
+        command.env_remove(name);
     }
+    command.envs(node.credential_variables.iter().cloned());
     #[cfg(target_os = "linux")]
     request_kill_on_parent_death(&mut command);
     let (sender, receiver) = mpsc::sync_channel(1);

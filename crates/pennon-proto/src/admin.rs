@@ -120,6 +120,17 @@ pub struct NodeActivity {
     pub capacity_bytes: u64,
     /// The busiest first.
     pub tables: Vec<TableActivity>,
+    #[serde(default)]
+    pub uptime_s: u64,
+    /// The bytes that the node has copied from its peers since its start.
+    #[serde(default)]
+    pub copied_bytes: u64,
+    /// The share of the fetches' disk reads that took over 5 ms.
+    #[serde(default)]
+    pub slow_disk_percent: u64,
+    /// The key prefixes that the store throttles. A table's directory is given by the table's name.
+    #[serde(default)]
+    pub throttled_prefixes: Vec<String>,
 }
 
 impl NodeActivity {

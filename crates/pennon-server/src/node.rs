@@ -1,7 +1,11 @@
 //! Builds a cache node's services in order, supervises their tasks, and stops without failing a
 //! request.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::FutureExt;
 use pennon_cache::PageCache;
@@ -256,6 +260,7 @@ impl Node {
         let services = Arc::new(Services {
             authorizer: Authorizer::new(cluster.clone(), config.list_root_api_keys()),
             readiness: Default::default(),
+            started_at: Instant::now(),
             config,
             runtime,
             cluster,

@@ -87,6 +87,13 @@ impl PrefixLimits {
         }
     }
 
+    pub fn list_throttled_prefixes(&self) -> Vec<String> {
+        let prefixes = self.prefixes.lock();
+        let prefixes =
+            prefixes.iter().filter(|it| it.throttled_at.elapsed() < PREFIX_LIMIT_LIFETIME);
+        prefixes.map(|it| it.prefix.clone()).collect()
+    }
+
     fn find_limiter(&self, prefix: &str) -> Option<Arc<Limiter>> {
         let mut prefixes = self.prefixes.lock();
         if !prefixes.is_empty() {

@@ -239,6 +239,14 @@ impl Store {
         self.reads.limits.node_limiter.get_unanswered_duration()
     }
 
+    /// The key prefixes whose reads or writes have a concurrency limit of their own.
+    pub fn list_throttled_prefixes(&self) -> std::collections::BTreeSet<String> {
+        [&self.reads, &self.writes]
+            .iter()
+            .flat_map(|it| it.limits.list_throttled_prefixes())
+            .collect()
+    }
+
     pub fn get_statistics(&self) -> StoreStatistics {
         StoreStatistics {
             read_count: self.reads.get_request_count(),

@@ -33,6 +33,9 @@ pub struct ClusterArguments {
     /// Turns on TLS
     #[arg(long)]
     pub tls: bool,
+    /// Gives the nodes store credentials that expire after store.behavior.credential_lifetime_s
+    #[arg(long)]
+    pub temporary_credentials: bool,
     /// The directory in which the cluster's data is created and then deleted [default: the
     /// system's temporary directory]
     #[arg(long, value_name = "DIR")]
@@ -90,6 +93,7 @@ impl LocalDeployment {
             memory_bytes: settings.memory_bytes / cache_node_count as u64,
             disk_bytes: settings.disk_bytes / cache_node_count as u64,
             uses_tls: arguments.tls,
+            uses_temporary_credentials: arguments.temporary_credentials,
             ..ClusterOptions::new(directory.path())?
         };
         options.binary = settings.binary.unwrap_or(options.binary);

@@ -1,4 +1,4 @@
-//! Measures the use of this node's tables for `pennon top`.
+//! Measures the use of this node's tables, disk and store for `pennon top`.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -28,7 +28,9 @@ fn read_counts(services: &Services) -> HashMap<TableId, [u64; 3]> {
 /// It visits every open table, so run it on the background threads.
 pub(super) async fn measure_activity(services: Arc<Services>) -> Result<NodeActivity> {
     let (started_at, first_counts) = (Instant::now(), read_counts(&services));
+    let first_delays = services.pages.cache.get_read_delays();
     tokio::time::sleep(MEASUREMENT_DURATION).await;
+    let delays = services.pages.cache.get_read_delays();
     let (elapsed_s, metadata) =
         (started_at.elapsed().as_secs_f64(), services.cluster.catalog.get_metadata());
     let mut rates = Vec::from_iter(read_counts(&services).into_iter().map(|(table_id, counts)| {
@@ -50,7 +52,17 @@ pub(super) async fn measure_activity(services: Arc<Services>) -> Result<NodeActi
         0 => (statistics.memory_live_bytes, statistics.memory_capacity_bytes),
         capacity_bytes => (statistics.disk_live_bytes, capacity_bytes),
     };
+    let name_prefix = |prefix: String| {
+        let table = metadata.tables.values().find(|table| table.location == prefix);
+        table.map_or(prefix, |table| table.name.to_string())
+    };
+    let throttled_prefixes = services.store.list_throttled_prefixes();
     Ok(NodeActivity {
+        uptime_s: services.started_at.elapsed().as_secs(),
+        copied_bytes: services.pages.get_copied_bytes(),
+        slow_disk_percent: 100 * (delays.slow_count - first_delays.slow_count)
+            / (delays.total_count - first_delays.total_count).max(1),
+        throttled_prefixes: throttled_prefixes.into_iter().map(name_prefix).collect(),
         fetches_per_s: rates.iter().map(|(_, rates)| rates.fetches_per_s).sum(),
         misses_per_s: rates.iter().map(|(_, rates)| rates.misses_per_s).sum(),
         cached_bytes,

@@ -19,9 +19,12 @@ mod s3;
 mod transfer;
 mod upload;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Instant,
 };
 
 use pennon_core::Error;
@@ -59,6 +62,7 @@ pub struct Services {
     pub registrar: Arc<Registrar>,
     pub authorizer: Authorizer,
     pub readiness: Readiness,
+    pub started_at: Instant,
 }
 
 #[derive(Default)]

@@ -14,8 +14,17 @@ use super::{
 
 const TABLE_COLUMNS: [&str; 6] =
     ["table", "fetches_per_s", "misses_per_s", "commits_per_s", "nodes", "table_id"];
-const NODE_COLUMNS: [&str; 5] =
-    ["node", "fetches_per_s", "misses_per_s", "cached_mib", "capacity_mib"];
+const NODE_COLUMNS: [&str; 9] = [
+    "node",
+    "fetches_per_s",
+    "misses_per_s",
+    "cached_mib",
+    "capacity_mib",
+    "copied_mib",
+    "uptime_s",
+    "slow_disk_percent",
+    "throttled",
+];
 
 #[derive(Default)]
 struct TableTotal {
@@ -61,6 +70,10 @@ pub async fn print_top(target: &Target, limit: usize) -> Result<()> {
             get_cell(|it| it.misses_per_s),
             get_cell(|it| it.cached_bytes >> 20),
             get_cell(|it| it.capacity_bytes >> 20),
+            get_cell(|it| it.copied_bytes >> 20),
+            get_cell(|it| it.uptime_s),
+            get_cell(|it| it.slow_disk_percent),
+            json!(activity.as_ref().map(|it| &it.throttled_prefixes)),
         ]
     });
     if target.json {

@@ -1,6 +1,10 @@
 //! Serves `/metrics`, `/health` and `/ready` on a node's `metrics_address`.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Result, anyhow, ensure};
 use axum::{
@@ -53,6 +57,7 @@ pub(super) fn start_listener(
     let release = pennon_proto::catalog::Release::get_current();
     metrics::gauge!("pennon_max_cluster_version", "release" => release.name)
         .set(release.max_cluster_version);
+    metrics::gauge!("process_start_time_seconds").set(SystemTime::UNIX_EPOCH.elapsed()?);
     let authorization_hash = token.map(|token| blake3::hash(format!("Bearer {token}").as_bytes()));
     let router = Router::new()
         .route("/metrics", get(render_metrics))
