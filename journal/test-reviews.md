@@ -215,14 +215,15 @@ and 521, and would now miss. A strict form would also require that the table is 
 
 `clients_doc_example_fails` gained the two columns that the manual's example now uses.
 
-That form still failed seed 515, as later writes to the waiting table outlived their ids. The check now leaves out that table's outcomes, and only under a leader other than the first.
-Nobody else has reviewed this form.
+The check now has that strict form. A table may wait only if no serving voter can archive, and its declaration was sent before the leader's election, or an archive object was reserved
+between that and its first version. Only two errors of its transactions are accepted: the refusal, and the expiry of an id that waited. Seeds 440 to 639 pass. A form without the second condition
+failed seed 553, whose first leader lost the store during such an archive. The old bug was not planted again, and nobody else has reviewed this form.
 
 ## A voter's restart before the others have a lease
 
-`leader_that_restarted_without_the_store_commits_and_admits_cache_nodes` failed once at 6c0ff51f, and in 6 of 60 runs by itself. By reading, a voter can be killed before any other has borrowed its first lease,
-which is like the documented restart of all voters. A wait before only the last restart still failed 4 of 96 runs. It now waits 3 s before each. **That changes a fault test's timing**, and nobody else has reviewed it. The outage has a row in the known issues. A voter that
-borrows at its start would shorten it, and was not tried.
+`leader_that_restarted_without_the_store_commits_and_admits_cache_nodes` failed once at 6c0ff51f, and in 6 of 60 runs by itself. For a while it slept 3 s before each restart.
+The [cause is fixed](recovery.md#found-on-the-way), and the sleeps are gone. It then failed 2 of 100 runs, on the documented wait of a new table's second version for an archive, so it now archives once
+before the first fault. It passed 120 of 120 runs, 12 at a time. Two new tests restart all voters under a first leader without the store, with current and with old disks.
 
 ## Late range merges
 
