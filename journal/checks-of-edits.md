@@ -8,7 +8,7 @@ A tester who wrote none of them ran real processes on a heavily loaded machine, 
 |---|---|---|---|
 | Rows expired after `set_ttl(None)` had returned and a `latest` read had found them, in 3 of 7 trials with a link delay of 400 ms | Only the node checked the setting, before it sent the commit | Fixed: the commit names its setting in a transaction property, which the catalog checks when it applies it | `expiry_lands_after_ttl_has_ended` |
 | A handle that had created a table through its URI could not commit again | Version 1 got row ids, and the reply to a PUT cannot make Lance load them | Fixed: such a table gets them at 32 fragments | `handle_that_creates_by_uri_cannot_commit` |
-| pylance 14 answered wrongly on tables with its defaults | [Its bugs with stable row ids](bugs/row-ids-expose-old-lance.md) | Fixed for its creates, and open otherwise | `*_table_exposes_old_lance_index_bugs` |
+| pylance 14 answered wrongly on tables with its defaults | [Its bugs with stable row ids](bugs/row-ids-expose-old-lance.md) | Fixed | `*_table_exposes_old_lance_index_bugs` |
 | Lance 14 cannot write a converted table with its own `ZONEMAP` or `BLOOMFILTER` | The conversion sets the writer flag that Lance 15 requires | Documented | |
 | The restore of a version from before the registration removes the key that the call declared | That version's schema has none | Documented | |
 | Adopted rows have 1 as their creation version | No lineage was recorded | Documented | |

@@ -26,6 +26,21 @@ which passes any lost append. If it loses the conversion, it skips 2^22 fragment
 
 A failed registration leaves the empty version without row ids or a key.
 
+## Reused addresses
+
+An overwrite by Lance 10 or older starts the fragment ids again. A `_rowid` from before it then became the stable id of another row, and a take or a delete
+with no version, which the table had refused until then, hit that row (`old_address_deletes_other_row`).
+
+| Option | Result |
+|---|---|
+| New ids for the rows of reused fragments | Rejected. Their indexes and saved ids would be invalid |
+| No conversion | Rejected. Such tables are ordinary, and would never be compacted |
+| Search the history at the conversion | Rejected. It is unbounded, and misses expired versions |
+| **Record the end of the earlier addresses, and require a version below it** | Chosen. A registration finds the reuse in the manifests, and a commit in its overwrite. New rows get ids above it. The record is a key of the Lance configuration, so it outlives a deregistration, and a user can remove it |
+
+Format 5 kept no record, so the conversion of its tables covers all their addresses. Those needed a version before, too.
+A reuse whose earlier manifests were deleted before the registration leaves no trace in the bucket.
+
 ## Deferred remaps
 
 Lance 15 refuses a table that has both stable row ids and a fragment reuse index. The conversion removes that index, but only once

@@ -42,8 +42,10 @@ The earlier prototype refused a write on the last surviving version. That versio
 No restore writes `_pennon/last-restore` any more, so file times refuse nothing in a table whose gaps show every loss. The comparison of a repack's values
 is gone, with its cache of verified ranges and its background checks. It had caused five outages or refusals of its own.
 
-A restore under format 5 or older did reuse numbers, and a transaction from before it may be committed after the upgrade. A gap at the
-upgrade would not help, since the reused numbers precede it. So where the old marker exists, the check of file times stays. A repack of a
+A restore under format 5 or older did reuse numbers, and a transaction from before it may be committed after the upgrade. Two attempts to
+[recognize a plan](bugs/index-plan-outlives-restore.md) of such a number failed, and a [column drop](bugs/prepared-transaction-outlives-restore.md) cannot be recognized. Only a gap at the upgrade would fail
+them, together with every valid commit from before it. It would have to be 10^12, since format 5 did not bound its losses, and would give a new id to each table of every cluster that was ever restored. It was not built:
+a step of that size can exhaust a client's memory, as below. So where the old marker exists, the check of file times stays. A repack of a
 fragment from before that restore is refused there, which is stricter than the comparison was. A rewrite of the fragment is not.
 
 ## Tables without the gap
@@ -75,6 +77,9 @@ The first attempt delayed the renumbering that follows a registration by up to 2
 It also took any archive since a declaration for one that lacks version 1. A leader without the store always has one running, so it refused the second commit
 of every new table, which the simulation's `link-partitions` showed (seeds 497, 513 and 521). The leader now records the declarations that its copies really hold.
 
+The export of a table whose creation was lost was the last way to repeat versions at one location. A registration of a read-only directory at a default location now writes its fence one
+step above the export, which no direct writer can follow anyway. That needs no incarnation, so it also holds in a new cluster on the same bucket (`edit_of_lost_table_lands_on_its_export`).
+
 ## A Lance commit across the gap
 
 Lance 15 collects every missing number between a commit's read version and the head in a vector, which is 8 MB for one step. Before that,
@@ -94,7 +99,9 @@ If the added version has expired and the handle has uploaded nothing, Lance does
 
 ## Limits
 
-- A table whose creation is lost can be created again under its name, from version 1. A prepared transaction that names no file lands on it, as it does after a drop, and in plain Lance.
+- A table whose creation is lost can be created again under its name. Lance creates only version 1, and a fragment deletion or a column drop holds nothing but its read version and
+  ids that the new table repeats. One from the lost table is therefore the same message as a valid one, and its handle is that of the new table. No server can refuse one and accept the other.
+  It lands after a drop too, and in plain Lance.
 - A deregistration forgets `may_repeat_versions`. A cluster that reuses the bucket without a restore has incarnation 0, and checks neither.
 
 **Tests.** The cases `recovery_skips_lost_versions`, `commit_across_version_gap_exhausts_client`, `lost_first_versions_are_reused`, `fileless_edit_of_lost_first_version_lands`, `index_of_lost_version_outlives_gaps` and

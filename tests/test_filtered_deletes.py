@@ -128,6 +128,23 @@ def test_only_rows_past_their_time_to_live_are_deleted(database, table, column):
     assert (description.ttl_column, description.ttl_s) == (column, 86_400)
 
 
+COLUMN_CHANGES = {
+    "drop": (lambda dataset: dataset.drop_columns(["at"]), None),
+    "rename": (lambda dataset: dataset.alter_columns({"path": "at", "name": "old"}), None),
+    "cast": (lambda dataset: dataset.alter_columns({"path": "at", "data_type": pa.uint32()}), None),
+    "other column": (lambda dataset: dataset.drop_columns(["rank"]), "at"),
+}
+
+
+@pytest.mark.parametrize("change", COLUMN_CHANGES)
+def test_time_to_live_ends_with_its_column(database, table, change):
+    change_columns, expected_column = COLUMN_CHANGES[change]
+    native_table = database.create_table(table.name, [{"id": 1, "at": int(time.time()), "rank": 1}])
+    native_table.set_ttl("at", 86_400)
+    change_columns(table.open_lance())
+    assert native_table.describe().ttl_column == expected_column
+
+
 def test_invalid_time_to_live_is_refused(cluster, database, table):
     native_table = database.create_table(table.name, [{"id": 1, "text": "a"}])
     for column, ttl_s in [("text", 1), ("missing", 1), ("id", -1), ("id", None), (None, 1)]:

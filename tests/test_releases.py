@@ -31,6 +31,8 @@ from release_fixture import FAST_STORE, describe_version, list_tags, list_versio
 from rows import make_rows, make_vector
 from store_proxy import start_proxied_cluster
 
+import pennon
+
 FIXTURE_PATHS = sorted((Path(__file__).parent / "releases").glob("*.tar.xz"))
 # The exports of these releases lack the fragment guard, so their directories need a cleanup guard.
 UNGUARDED_RELEASES = ["1a9bdf7", "8f4e5eb", "16d2364"]
@@ -231,3 +233,19 @@ def test_first_start_that_is_killed_at_any_step_can_be_repeated(
         )
     with start_cluster(tmp_path, *SETTINGS) as cluster:
         check_cluster(cluster, expected["api_keys"], expected["tables"])
+
+
+@pytest.mark.parametrize("expected", FIXTURE_PATHS[-1:], indirect=True)
+def test_address_from_a_release_needs_its_version_after_the_conversion(
+    expected: dict[str, Any], tmp_path: Path
+) -> None:
+    """A release has not recorded whether an overwrite reused the addresses of the table."""
+    with start_cluster(tmp_path, *SETTINGS) as cluster:
+        table = pennon.connect(cluster.url, cluster.api_key).open_table("in_log$registered")
+        for key in range(100, 132):
+            table.append(make_rows([key]))
+        wait_until(lambda: table.describe().has_stable_row_ids, "the table has row ids")
+        with pytest.raises(pennon.InvalidInputError, match="may have named another row"):
+            table.delete(row_ids=[0])
+        table.snapshot().delete(row_ids=[0])
+        assert table.take(table.append(make_rows([200])).row_ids)["id"].to_pylist() == [200]

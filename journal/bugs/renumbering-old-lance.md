@@ -11,6 +11,9 @@ delete by that id removed the wrong row. pylance 11, 12, 13 and 15 pass.
 `old-lance-ignores-fence.md`. Lance 12 and older cannot decode them, also in an open session. A manifest without fragments has no guard, and a model
 testing this fix found that the session could append to one. The server therefore refuses those releases' commits too.
 
+An overwrite by Lance 10 or older also reuses fragment ids, and its own session then returned the ids of the replaced rows. On a table with stable
+row ids it is refused (`old_lance_overwrite_confuses_its_session`).
+
 **Failed attempts:** A reader flag that Lance 10 does not know was tried on renumbered versions. It refused new
 sessions, which are safe, but `checkout_latest` of an open session accepted the version. It was removed.
 

@@ -78,6 +78,9 @@ pub struct Change {
     pub transaction_properties: BTreeMap<String, String>,
     /// The size of the manifest that a Lance client committed, by which it goes on reading that version.
     pub staged_manifest_bytes: u32,
+    /// The parent's top-level columns that a Lance client's commit drops, renames, casts or overwrites.
+    #[serde(default)]
+    pub replaced_column_names: Vec<String>,
 }
 
 /// An estimate of the memory of [`Change::transaction_properties`].

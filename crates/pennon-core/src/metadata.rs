@@ -79,6 +79,10 @@ pub struct TableInfo {
     pub may_repeat_versions: bool,
     #[serde(default)]
     pub row_ttl: Option<Box<RowTtl>>,
+    /// Whether [`crate::TableDefinition::reused_row_id_end`] has been kept since the table's creation
+    /// or registration. Format version 5 did not keep it.
+    #[serde(default)]
+    pub tracks_row_id_reuse: bool,
 }
 
 /// The table's primary deletes each row `ttl_s` after the time in its `column`.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::{
-    DeletedRow, Deletions, Delta, FragmentId, FragmentState, Numbering, Operation, Result, TableId,
-    TransactionId, Version, VersionGap, ensure, error,
+    DeletedRow, Deletions, Delta, FragmentId, FragmentState, Numbering, Operation, Result, RowId,
+    TableId, TransactionId, Version, VersionGap, ensure, error,
 };
 
 /// The limits of [`TableState::is_small`].
@@ -36,6 +36,31 @@ pub struct TableDefinition {
     /// The id and an earlier name of each renamed field, oldest first. Lance reuses the id of a
     /// dropped field, so only the name in an uncommitted file says which field it holds.
     pub former_field_names: Vec<(i32, String)>,
+    /// A lower row id may have named another row in a version without stable row ids. It is the value
+    /// of [`REUSED_ROW_ID_END_KEY`] in the configuration, or 0.
+    #[serde(default)]
+    pub reused_row_id_end: u64,
+}
+
+pub const REUSED_ROW_ID_END_KEY: &str = "pennon.reused_row_id_end";
+
+impl TableDefinition {
+    /// Fails unless each of `row_ids` names the same row in every version. `request` ends the message.
+    #[inline]
+    pub fn check_unversioned_row_ids(&self, row_ids: &[RowId], request: &str) -> Result<()> {
+        ensure!(
+            self.has_stable_row_ids,
+            InvalidInput,
+            "the table has no stable row ids, so {request}"
+        );
+        let end = self.reused_row_id_end;
+        ensure!(
+            end == 0 || row_ids.iter().all(|row_id| row_id.0 >= end),
+            InvalidInput,
+            "a row id below {end} may have named another row before the table got stable row ids, so {request}. If no such id is in use, remove the key {REUSED_ROW_ID_END_KEY:?} from the table's Lance configuration"
+        );
+        Ok(())
+    }
 }
 
 /// One segment of a Lance index.
@@ -82,6 +107,7 @@ impl TableState {
             has_stable_row_ids: false,
             dropped_fields: Default::default(),
             former_field_names: Vec::new(),
+            reused_row_id_end: 0,
         };
         Self {
             table_id,

@@ -472,4 +472,5 @@ pub fn have_same_rows(left: &TableDefinition, right: &TableDefinition) -> bool {
         && left.dropped_fields == right.dropped_fields
         && left.primary_key == right.primary_key
         && left.has_stable_row_ids == right.has_stable_row_ids
+        && left.reused_row_id_end == right.reused_row_id_end
 }

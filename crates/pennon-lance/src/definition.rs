@@ -27,8 +27,9 @@ use crate::{
     encode::{FileLayout, check_compression},
     error::Context,
     field_tree::compute_layout_hash,
-    flags::{FLAG_EXPORTED, FRAGMENT_FLAGS, check_feature_flags},
+    flags::{FLAG_EXPORTED, FRAGMENT_FLAGS, INDEX_READER_FLAG, check_feature_flags},
     manifest::build_writer_version,
+    reused_row_ids::get_reused_row_id_end,
     stored_types::{convert_from_stored_types, convert_stored_field, encode_json_columns},
 };
 
@@ -102,7 +103,7 @@ pub(crate) fn extract_definition(manifest: &pb::Manifest) -> Result<TableDefinit
     append_sorted_map(MANIFEST_CONFIG_TAG, &manifest.config, &mut encoded);
     append_sorted_map(MANIFEST_TABLE_METADATA_TAG, &manifest.table_metadata, &mut encoded);
     let scalars = pb::Manifest {
-        reader_feature_flags: manifest.reader_feature_flags & !FRAGMENT_FLAGS,
+        reader_feature_flags: manifest.reader_feature_flags & !(FRAGMENT_FLAGS | INDEX_READER_FLAG),
         writer_feature_flags: manifest.writer_feature_flags & !(FRAGMENT_FLAGS | FLAG_EXPORTED),
         max_allocated_field_id: manifest.max_allocated_field_id,
         ..Default::default()
@@ -115,6 +116,7 @@ pub(crate) fn extract_definition(manifest: &pb::Manifest) -> Result<TableDefinit
         has_stable_row_ids: manifest.reader_feature_flags & FLAG_STABLE_ROW_IDS != 0,
         dropped_fields: Default::default(),
         former_field_names: Vec::new(),
+        reused_row_id_end: get_reused_row_id_end(manifest),
     })
 }
 

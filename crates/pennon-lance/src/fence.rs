@@ -18,6 +18,7 @@ use crate::{
     definition::declare_primary_key,
     flags::{FLAG_EXPORTED, FRAGMENT_FLAGS, compute_file_version_flag},
     manifest::{append_section, build_timestamp, build_writer_version, finish_manifest_file},
+    reused_row_ids::record_reused_row_ids,
     stable_row_ids::assign_row_ids,
     translate::ParsedManifest,
 };
@@ -59,8 +60,12 @@ pub fn find_outdated_metadata(manifest_file: &Bytes) -> Result<Option<OutdatedMe
 pub struct Adoption<'a> {
     /// It has no effect on a table that cannot get stable row ids.
     pub assigns_row_ids: bool,
+    /// [`crate::RowIdReuse::end_row_id`], or 0.
+    pub reused_row_id_end: u64,
     /// The caller must check the keys.
     pub primary_key: Option<&'a str>,
+    /// The head after a version gap. The fence then takes its version and its next ids.
+    pub resumed_head: Option<&'a TableState>,
 }
 
 /// The read-only manifest of the version after `head_file`, with the same rows and files.
@@ -73,6 +78,7 @@ pub fn generate_next_fence(
     let head_file = writable_file.as_ref().unwrap_or(head_file);
     let ParsedManifest { message: mut head, message_offset, indices, .. } =
         ParsedManifest::parse(head_file)?;
+    record_reused_row_ids(&mut head, adoption.reused_row_id_end);
     if adoption.assigns_row_ids {
         assign_row_ids(&mut head, &indices);
     }
@@ -83,8 +89,13 @@ pub fn generate_next_fence(
     let mut file = head_file[..message_offset].to_vec();
     let transaction =
         encode_transaction(Version(head.version), transaction_id, build_empty_operation());
+    head.version = head.version.saturating_add(1);
+    if let Some(state) = adoption.resumed_head {
+        head.version = state.version.0;
+        head.next_row_id = head.next_row_id.max(state.next_row_id);
+        head.max_fragment_id = state.next_fragment_id.0.checked_sub(1);
+    }
     let message = pb::Manifest {
-        version: head.version.saturating_add(1),
         timestamp: Some(build_timestamp(transaction_id.get_timestamp_ms())),
         writer_version: Some(build_writer_version()),
         writer_feature_flags: head.writer_feature_flags & !FLAG_EXPORTED,

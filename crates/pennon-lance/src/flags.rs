@@ -11,6 +11,9 @@ pub(crate) const FRAGMENT_FLAGS: u64 =
 /// A writer flag that no Lance release knows, so Lance reads such a table and refuses to write it.
 pub(crate) const FLAG_EXPORTED: u64 = pennon_core::layout::EXPORTED_MANIFEST_FLAG;
 
+/// A reader flag that Lance 15 accepts, and does not copy into its commits. Lance 14 and older refuse it.
+pub(crate) const INDEX_READER_FLAG: u64 = FLAG_ROW_ADDR_INDICES;
+
 const SUPPORTED_FLAGS: u64 = FRAGMENT_FLAGS
     | FLAG_EXPORTED
     | FLAG_STABLE_ROW_IDS

@@ -26,9 +26,11 @@ mod manifest;
 mod metadata_cache;
 mod names;
 mod new_columns;
+mod old_lance_indexes;
 mod packed_nulls;
 mod partial_dictionaries;
 mod read;
+mod reused_row_ids;
 mod small_decode;
 mod small_file;
 mod small_footer;
@@ -84,8 +86,8 @@ pub use read::{
 pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
 pub use stable_row_ids::build_row_id_commit;
 pub use translate::{
-    BuiltSegment, HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
-    build_index_upkeep_commit, build_registered_transaction_id, check_data_replacement,
+    BuiltSegment, HistoryTranslator, IndexCorrection, RowIdReuse, RowTransaction, TableSource,
+    TranslatedCommit, build_registered_transaction_id, check_data_replacement,
     check_overwrite_read_version, check_unique_keys, find_new_file, is_index_upkeep, recount_rows,
     translate_manifest, translate_row_transaction,
 };

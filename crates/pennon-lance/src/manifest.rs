@@ -15,11 +15,12 @@ use prost::Message;
 
 use crate::{
     definition::decode_definition,
-    flags::{FLAG_EXPORTED, compute_file_version_flag, compute_fragment_flags},
+    flags::{FLAG_EXPORTED, INDEX_READER_FLAG, compute_file_version_flag, compute_fragment_flags},
     fragment::build_fragment_message,
     index::build_index_message,
+    old_lance_indexes::{needs_reader_flag, needs_reader_guard},
     transaction::generate_transaction,
-    translate::ParsedManifest,
+    translate::{ParsedManifest, is_coverage_correction},
 };
 
 /// The memory of a manifest file and its decoded message, as a multiple of the file's size.
@@ -124,7 +125,7 @@ pub fn generate_gateway_manifest(
     namer: &FileNamer,
 ) -> Result<Bytes> {
     let mut file = generate_manifest(state, delta, namer)?;
-    if needs_fragment_guard(state) {
+    if needs_fragment_guard(state) || needs_reader_guard(state)? {
         file = add_fragment_guard(&file)?;
     }
     pad_manifest_file(file, delta.map_or(0, |delta| delta.change.staged_manifest_bytes as usize))
@@ -154,6 +155,9 @@ fn encode_manifest_file(
     state: &TableState,
     delta: Option<&Delta>,
 ) -> Result<Bytes> {
+    if needs_reader_flag(state)? {
+        message.reader_feature_flags |= INDEX_READER_FLAG;
+    }
     let mut file = Vec::new();
     if !state.indices.is_empty() {
         let indices = state.indices.iter().map(|index| build_index_message(state, index));
@@ -173,6 +177,11 @@ fn encode_manifest_file(
         let message_bytes = state.definition.lance_manifest.len() + message.encoded_len();
         file.reserve_exact(transaction.len() + message_bytes + FRAMING_BYTES);
         message.transaction_section = Some(append_section(&mut file, &[transaction])?);
+        // Lance 13 and older read only this field, and their retry after an `IndexCorrection` needs it.
+        // Some of them cannot open a version whose transaction in it has a newer operation.
+        if delta.is_some_and(is_coverage_correction) {
+            message.transaction_section_deprecated = message.transaction_section;
+        }
     }
     // Protobuf merges concatenated messages, and the later value of a scalar wins.
     let parts = [state.definition.lance_manifest.as_ref(), &message.encode_to_vec()];

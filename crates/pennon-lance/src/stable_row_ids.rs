@@ -24,6 +24,7 @@ use crate::{
     fence::encode_transaction,
     fragment::encode_row_ids,
     index::{decode_index_message, translate_index},
+    reused_row_ids::{compute_row_id_end, get_reused_row_id_end, record_reused_row_ids},
     transaction::build_rewrite,
 };
 
@@ -66,7 +67,8 @@ pub(crate) fn assign_row_ids(manifest: &mut pb::Manifest, indices: &[pb::IndexMe
             next_row_id = end_row_id;
         }
     }
-    manifest.next_row_id = manifest.next_row_id.max(next_row_id);
+    manifest.next_row_id =
+        manifest.next_row_id.max(next_row_id).max(get_reused_row_id_end(manifest));
     let stores_row_addresses = |index: &pb::IndexMetadata| {
         let details = index.index_details.as_ref();
         details.is_some_and(|it| index_details_are_row_addrs(it, index.index_version.unwrap_or(0)))
@@ -81,8 +83,10 @@ pub(crate) fn assign_row_ids(manifest: &mut pb::Manifest, indices: &[pb::IndexMe
 }
 
 /// The commit that gives `head` stable row ids, or `None` if it has them or must not get them.
+/// Without `tracks_row_id_reuse`, any of its addresses may have been reused.
 pub fn build_row_id_commit(
     head: &TableState,
+    tracks_row_id_reuse: bool,
     transaction_id: TransactionId,
 ) -> Result<Option<Intent>> {
     let describe_fragment = |FragmentState { fragment, .. }: &FragmentState| pb::DataFragment {
@@ -96,6 +100,9 @@ pub fn build_row_id_commit(
         next_row_id: head.next_row_id,
         ..decode_definition(&head.definition)?
     };
+    if !tracks_row_id_reuse {
+        record_reused_row_ids(&mut manifest, compute_row_id_end(head));
+    }
     let messages = head.indices.iter().map(decode_index_message).collect::<Result<Vec<_>>>()?;
     let (reuse_indices, messages): (Vec<_>, Vec<_>) =
         messages.into_iter().partition(|index| index.name == FRAG_REUSE_INDEX_NAME);
@@ -123,6 +130,7 @@ pub fn build_row_id_commit(
     let definition = TableDefinition {
         lance_manifest: extract_definition(&manifest)?.lance_manifest,
         has_stable_row_ids: true,
+        reused_row_id_end: get_reused_row_id_end(&manifest),
         ..TableDefinition::clone(&head.definition)
     };
     let change = Change {

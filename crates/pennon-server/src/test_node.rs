@@ -115,6 +115,7 @@ impl TestNode {
             adoption_incarnation: 0,
             may_repeat_versions: false,
             row_ttl: None,
+            tracks_row_id_reuse: true,
             tags: Default::default(),
             properties: Default::default(),
         };

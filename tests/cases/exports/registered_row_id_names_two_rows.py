@@ -27,7 +27,7 @@ with Cluster(*SMALL_CLUSTER) as cluster:
     (row_id,) = open_dataset(cluster).to_table(filter="id = 10", with_row_id=True)["_rowid"]
     rollback_error, _ = attempt(open_dataset(cluster, version=1).restore)
     assert rollback_error is None or "stable row ids" in str(rollback_error), rollback_error
-    table.delete(row_ids=[row_id.as_py()])
+    table.snapshot().delete(row_ids=[row_id.as_py()])
     keys = open_dataset(cluster).to_table()["id"].to_pylist()
     assert table.snapshot(1).take([0, 1])["id"].to_pylist() == [0, 1]
 expected_keys = [11] if rollback_error else [0, 1]

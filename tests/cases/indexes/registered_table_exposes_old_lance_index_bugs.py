@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A plain Lance table is registered. pylance 14 indexes it, deletes three rows and compacts it.
 
 A search for 5 neighbors then returns 2 rows, with no error. The fault is in pylance 14, and shows

@@ -130,6 +130,12 @@ impl CatalogState {
         if delta.version == Version::FIRST {
             self.update_table_info(delta.table_id, |info| info.is_created = true);
         }
+        // The name of the time column would now select other values.
+        if let names @ [_, ..] = delta.change.replaced_column_names.as_slice() {
+            self.update_table_info(delta.table_id, |info| {
+                info.row_ttl.take_if(|ttl| names.contains(&ttl.column));
+            });
+        }
         let result = delta.get_commit_result();
         self.outcomes.record_commit(get_key(delta), digest, result.clone());
         self.events.push(FeedEvent::Delta(delta.clone()));

@@ -40,7 +40,7 @@ impl CatalogState {
     ) -> Result<Arc<TableInfo>> {
         let table_id = TableId(self.next_table_id);
         let location = layout::get_default_table_location(table_id);
-        let info = build_table_info(name, location, retention_s, properties)?;
+        let info = self.build_table_info(name, location, retention_s, properties)?;
         let state = TableState::new_uncommitted(table_id);
         let table = TableRecord::new(state, Retention::new(retention_s, 0), self.floors.clock_ms);
         Ok(self.insert_table(info, table))
@@ -109,7 +109,7 @@ impl CatalogState {
             table.registered_tags = tags.into();
         }
         table.export = Some(Export { version: table.get_version(), objects: Arc::default() });
-        let mut info = build_table_info(name, location.clone(), retention_s, properties)?;
+        let mut info = self.build_table_info(name, location.clone(), retention_s, properties)?;
         info.adoption_incarnation = self.recovery.incarnation;
         info.may_repeat_versions = registration.was_read_only && self.recovery.incarnation > 0;
         // An older version that is not among `tagged_states` has lost its manifest or a file.
@@ -205,6 +205,30 @@ impl CatalogState {
         );
         Ok(())
     }
+
+    fn build_table_info(
+        &self,
+        name: &TableName,
+        location: String,
+        retention_s: u64,
+        properties: &BTreeMap<String, String>,
+    ) -> Result<TableInfo> {
+        check_properties(properties)?;
+        Ok(TableInfo {
+            id: TableId::default(),
+            name: name.clone(),
+            location,
+            is_created: false,
+            retention_s,
+            is_compaction_paused: false,
+            tags: Default::default(),
+            properties: properties.into(),
+            adoption_incarnation: 0,
+            may_repeat_versions: false,
+            row_ttl: None,
+            tracks_row_id_reuse: self.log_format_version >= FormatVersion::V6,
+        })
+    }
 }
 
 /// The highest timestamp in the name of a file that a cluster has written.
@@ -218,26 +242,4 @@ fn find_max_name_ms(
         _ => 0,
     };
     objects.map(get_name_ms).max().unwrap_or(0)
-}
-
-fn build_table_info(
-    name: &TableName,
-    location: String,
-    retention_s: u64,
-    properties: &BTreeMap<String, String>,
-) -> Result<TableInfo> {
-    check_properties(properties)?;
-    Ok(TableInfo {
-        id: TableId::default(),
-        name: name.clone(),
-        location,
-        is_created: false,
-        retention_s,
-        is_compaction_paused: false,
-        tags: Default::default(),
-        properties: properties.into(),
-        adoption_incarnation: 0,
-        may_repeat_versions: false,
-        row_ttl: None,
-    })
 }

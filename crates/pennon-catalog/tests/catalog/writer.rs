@@ -35,6 +35,7 @@ pub fn build_definition() -> Arc<TableDefinition> {
         has_stable_row_ids: true,
         dropped_fields: Default::default(),
         former_field_names: Vec::new(),
+        reused_row_id_end: 0,
     })
 }
 

@@ -44,6 +44,7 @@ impl Harness {
             has_stable_row_ids: true,
             dropped_fields: Default::default(),
             former_field_names: Vec::new(),
+            reused_row_id_end: 0,
         });
         harness.commit(Intent::Create { definition, write: WriteIntent::default() }, &[]).unwrap();
         harness

@@ -84,6 +84,7 @@ impl ModelTable {
             has_stable_row_ids,
             dropped_fields: Default::default(),
             former_field_names: Vec::new(),
+            reused_row_id_end: 0,
         };
         let state = TableState {
             version: Version::FIRST,

@@ -1,6 +1,9 @@
 //! The difference between two states.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+};
 
 use lance_table::format::pb;
 use pennon_core::{
@@ -63,6 +66,25 @@ pub(super) fn is_backfill(parent: &TableState, state: &TableState) -> Result<boo
         }
     }
     Ok(false)
+}
+
+/// The value of [`Change::replaced_column_names`]. A cast gives a column another field id, and an
+/// overwrite assigns the ids again.
+pub(super) fn list_replaced_columns(
+    parent: &TableState,
+    state: &TableState,
+    is_overwrite: bool,
+) -> Result<Vec<String>> {
+    if !is_overwrite && parent.definition.schema_hash == state.definition.schema_hash {
+        return Ok(Vec::new());
+    }
+    let list_columns = |state: &TableState| -> Result<BTreeSet<_>> {
+        let fields = decode_definition(&state.definition)?.fields.into_iter();
+        let columns = fields.filter(|field| field.parent_id < 0);
+        Ok(columns.map(|field| (field.name, field.id, field.logical_type)).collect())
+    };
+    let kept_columns = if is_overwrite { BTreeSet::new() } else { list_columns(state)? };
+    Ok(list_columns(parent)?.difference(&kept_columns).map(|column| column.0.clone()).collect())
 }
 
 fn is_same_deletions(old: &FragmentState, new: &FragmentState) -> bool {

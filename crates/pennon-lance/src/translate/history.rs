@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use lance_table::format::pb;
+use lance_table::{feature_flags::FLAG_STABLE_ROW_IDS, format::pb};
 use pennon_core::{
     Delta, Fragment, FragmentId, Operation, Result, TableState, TransactionId, Version, ensure,
 };
@@ -19,6 +19,7 @@ use super::{
 use crate::{
     TableSchema,
     manifest::{build_writer_version, finish_manifest_file},
+    reused_row_ids::{compute_row_id_end, record_reused_row_ids},
     stable_row_ids::assign_row_ids,
 };
 
@@ -28,17 +29,28 @@ pub fn build_registered_transaction_id(version: Version) -> TransactionId {
     TransactionId::new(0, version.0.into())
 }
 
+/// A version in which an address names another row than in an earlier one. An overwrite by an old Lance
+/// release starts the fragment ids again.
+#[derive(Clone, Copy)]
+pub struct RowIdReuse {
+    pub version: Version,
+    /// Exceeds the row ids of the earlier versions.
+    pub end_row_id: u64,
+}
+
 /// Translates the manifests of a table in ascending order of version.
 pub struct HistoryTranslator {
     source: Arc<dyn TableSource>,
     state: TableState,
     /// The fragments of the last manifest. An unchanged one is not read again.
     messages: Vec<pb::DataFragment>,
-    /// This version and the later ones get stable row ids.
-    first_stable_version: Option<Version>,
-    /// The last fragment with each id, in the versions that have got stable row ids.
+    /// Whether the head has no stable row ids, and whether it can get them.
+    has_address_head: bool,
+    assigns_row_ids: bool,
+    /// The last fragment with each id. Empty if `known_reuse` is set.
     last_fragments: HashMap<FragmentId, Arc<Fragment>>,
-    last_reuse_version: Option<Version>,
+    known_reuse: Option<RowIdReuse>,
+    found_reuse: Option<RowIdReuse>,
 }
 
 impl HistoryTranslator {
@@ -48,24 +60,26 @@ impl HistoryTranslator {
             source,
             state,
             messages: Vec::new(),
-            first_stable_version: None,
+            has_address_head: false,
+            assigns_row_ids: false,
             last_fragments: HashMap::new(),
-            last_reuse_version: None,
+            known_reuse: None,
+            found_reuse: None,
         }
     }
 
-    /// If `head_file` lacks stable row ids and can get them, every version from `first_version` on
-    /// gets them. Lance refuses to roll back to one without them in a table that has them.
-    pub fn assign_row_ids_as_for(&mut self, head_file: &Bytes, first_version: Version) {
-        self.first_stable_version = ParsedManifest::parse(head_file)
-            .is_ok_and(|mut head| assign_row_ids(&mut head.message, &head.indices))
-            .then_some(first_version);
+    /// If `head_file` lacks stable row ids and can get them, every version gets them, except those before
+    /// `known_reuse`. Lance refuses to restore one without them in a table that has them.
+    pub fn assign_row_ids_as_for(&mut self, head_file: &Bytes, known_reuse: Option<RowIdReuse>) {
+        let Ok(mut head) = ParsedManifest::parse(head_file) else { return };
+        self.has_address_head = head.message.reader_feature_flags & FLAG_STABLE_ROW_IDS == 0;
+        self.assigns_row_ids = assign_row_ids(&mut head.message, &head.indices);
+        self.known_reuse = known_reuse;
     }
 
-    /// The last version that may have got the stable row ids of an earlier one for other rows. An
-    /// overwrite by an old Lance release starts the fragment ids again.
-    pub fn get_last_reuse_version(&self) -> Option<Version> {
-        self.last_reuse_version
+    /// The last reuse so far, unless one was known. The history must then be translated again.
+    pub fn get_found_reuse(&self) -> Option<RowIdReuse> {
+        self.found_reuse
     }
 
     fn record_fragments(&mut self, delta: &Delta) {
@@ -75,7 +89,8 @@ impl HistoryTranslator {
             };
             if self.last_fragments.insert(fragment.id, fragment.clone()).is_some_and(shares_no_file)
             {
-                self.last_reuse_version = Some(delta.version);
+                let end_row_id = compute_row_id_end(&self.state);
+                self.found_reuse = Some(RowIdReuse { version: delta.version, end_row_id });
             }
         }
     }
@@ -92,8 +107,11 @@ impl HistoryTranslator {
         manifest_file: &Bytes,
     ) -> Result<Delta> {
         let mut manifest = ParsedManifest::parse(manifest_file)?;
-        let assigns_row_ids = self.first_stable_version.is_some_and(|first| first <= version)
-            && assign_row_ids(&mut manifest.message, &manifest.indices);
+        if self.assigns_row_ids && self.known_reuse.is_none_or(|reuse| reuse.version <= version) {
+            let end_row_id = self.known_reuse.map_or(0, |reuse| reuse.end_row_id);
+            record_reused_row_ids(&mut manifest.message, end_row_id);
+            assign_row_ids(&mut manifest.message, &manifest.indices);
+        }
         let parent = &self.state;
         let mut state = manifest.build_empty_state(parent)?;
         ensure!(state.version == version, InvalidInput, "the file holds version {}", state.version);
@@ -121,7 +139,7 @@ impl HistoryTranslator {
             timestamp_ms: state.timestamp_ms,
             operation: Operation::Lance { transaction: manifest.transaction, is_row_level: false },
         };
-        if assigns_row_ids {
+        if self.has_address_head && self.known_reuse.is_none() {
             self.record_fragments(&delta);
         }
         (self.state, self.messages) = (state, manifest.message.fragments);

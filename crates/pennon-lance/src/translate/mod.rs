@@ -28,19 +28,23 @@ use bytes::Bytes;
 pub(crate) use file_fields::collect_field_ids;
 pub use files::find_new_file;
 pub(crate) use fragments::find_message;
-pub use history::{HistoryTranslator, build_registered_transaction_id, recount_rows};
+pub use history::{HistoryTranslator, RowIdReuse, build_registered_transaction_id, recount_rows};
 pub use keys::check_unique_keys;
 pub(crate) use parse::ParsedManifest;
 use pennon_core::{
-    DataFile, DeletedRow, FragmentId, Index, Intent, KeyList, Result, TableState, Version, ensure,
-    error, format_key, layout::FileNamer,
+    DataFile, DeletedRow, FragmentId, Intent, KeyList, Result, TableState, Version, ensure, error,
+    format_key, layout::FileNamer,
 };
 pub use permissions::{check_data_replacement, check_overwrite_read_version};
 pub use rebase::{RowTransaction, translate_row_transaction};
-pub use unseen_segments::{build_index_upkeep_commit, is_index_upkeep};
+pub(crate) use unseen_segments::is_coverage_correction;
+pub use unseen_segments::{IndexCorrection, is_index_upkeep};
 
 use self::{
-    change::{check_distinct_files, check_row_ids, compute_change, is_backfill, list_deleted_rows},
+    change::{
+        check_distinct_files, check_row_ids, compute_change, is_backfill, list_deleted_rows,
+        list_replaced_columns,
+    },
     file_fields::{check_file_fields, list_former_field_names},
     files::{check_index_files, check_registered_files},
     fragments::{FragmentTranslator, Trust},
@@ -55,6 +59,7 @@ use crate::{
         DECODED_MANIFEST_FACTOR, build_state_message, estimate_translation_memory_bytes,
         needs_fragment_guard,
     },
+    old_lance_indexes::{check_old_writer, cover_unused_fragment_ids},
     stable_row_ids::{assign_row_ids, keep_row_addresses},
 };
 
@@ -107,9 +112,8 @@ pub struct TranslatedCommit {
     /// Whether the client's manifest lacks the primary key, the row ids or the opt-out from them of
     /// the committed one, which it can load.
     pub needs_reload: bool,
-    /// If set, the manifest has segments that its client has not seen. The caller must then commit these
-    /// with [`build_index_upkeep_commit`] instead of `intent`, and report that the version exists.
-    pub corrected_indices: Option<Vec<Index>>,
+    /// If set, the caller must commit it instead of `intent`, and report that the version exists.
+    pub index_correction: Option<IndexCorrection>,
     /// The rows that may have one of `new_keys`.
     released_rows: ReleasedRows,
 }
@@ -193,6 +197,19 @@ pub async fn translate_manifest(
             needs_reload |= keep_row_addresses(&mut manifest.message);
         }
     }
+    let is_overwrite = matches!(permissions.base, Base::Empty);
+    // Lance 10 and older also cache row ids by the fragment id alone.
+    ensure!(
+        !(is_overwrite
+            && parent.definition.has_stable_row_ids
+            && parent.next_fragment_id.0 > 0
+            && manifest.message.fragments.iter().any(|fragment| fragment.id == 0)),
+        Unsupported,
+        "the overwrite starts the fragment ids again, as Lance 10 and older do, and their open sessions would then return the row ids of the replaced rows. It has not landed. Use a later Lance, or drop the table first"
+    );
+    if !permissions.sets_reused_row_id_end {
+        manifest.keep_reused_row_ids(parent, is_overwrite);
+    }
     let base_messages = build_state_message(&base, source.get_file_namer())?.fragments;
     let mut state = manifest.build_empty_state(parent)?;
     // A parent without fragments has no guard, and Lance does not decode the manifest that it commits.
@@ -246,6 +263,7 @@ pub async fn translate_manifest(
 
     let mut change = compute_change(parent, &state);
     change.is_backfill = is_backfill(parent, &state)?;
+    change.replaced_column_names = list_replaced_columns(parent, &state, is_overwrite)?;
     change.staged_manifest_bytes = manifest_file.len() as u32;
     let is_rollback = matches!(permissions.base, Base::Rollback(_));
     if is_rollback {
@@ -295,16 +313,23 @@ pub async fn translate_manifest(
     let keeps_other_rows = written.fragment_ids.len() < state.fragments.len();
     let dependency_version =
         permissions.find_dependency_version(&base, &state, manifest.is_writer_gap_aware())?;
-    let corrected_indices = (permissions.index_change)
+    let seen_indices = (permissions.index_change)
         .remove_unseen_segments(permissions.read_version, &state, source.as_ref())
         .await?;
+    let index_correction = seen_indices.map(IndexCorrection::SeenSegments).or_else(|| {
+        let coverage = permissions.is_edit().then(|| cover_unused_fragment_ids(parent, &state))?;
+        coverage.map(|(indices, next_id)| IndexCorrection::Coverage(indices, next_id))
+    });
+    if let Some(writer_version) = manifest.find_lance_major_version() {
+        check_old_writer(parent, &state, writer_version)?;
+    }
     let (parent_version, transaction) = (parent.version, manifest.transaction);
     Ok(TranslatedCommit {
         intent: Intent::Lance { parent_version, change, transaction, is_row_level },
         dependency_version,
         is_edit: permissions.is_edit(),
         needs_reload,
-        corrected_indices,
+        index_correction,
         new_keys: if keeps_other_rows { written.keys } else { KeyList::default() },
         released_rows: ReleasedRows::AbsentFrom { state, read_fragment_ids: written.fragment_ids },
     })

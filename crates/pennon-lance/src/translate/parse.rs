@@ -5,7 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lance_core::datatypes::LANCE_UNENFORCED_PRIMARY_KEY;
 use lance_file::format::pb::Field;
-use lance_table::format::{MAGIC, pb};
+use lance_table::{
+    feature_flags::FLAG_STABLE_ROW_IDS,
+    format::{MAGIC, pb},
+};
 use pennon_core::{ErrorKind, FragmentId, Result, TableState, Version, ensure, error};
 use prost::Message;
 
@@ -14,6 +17,7 @@ use crate::{
     definition::{decode_definition, extract_definition},
     error::Context,
     index::translate_index,
+    reused_row_ids::{compute_row_id_end, record_reused_row_ids},
 };
 
 pub(crate) struct ParsedManifest {
@@ -87,7 +91,7 @@ impl ParsedManifest {
         self.find_lance_major_version().is_some_and(|major_version| major_version <= 12)
     }
 
-    fn find_lance_major_version(&self) -> Option<u64> {
+    pub fn find_lance_major_version(&self) -> Option<u64> {
         let writer = self.message.writer_version.as_ref().filter(|it| it.library == "lance")?;
         writer.version.split('.').next()?.parse().ok()
     }
@@ -136,6 +140,20 @@ impl ParsedManifest {
                 .extend(entries.filter(|(name, _)| name.starts_with(LANCE_UNENFORCED_PRIMARY_KEY)));
         }
         Ok(fields.iter().any(is_key))
+    }
+
+    /// Records the addresses of `parent` that an overwrite uses again, and keeps an earlier record, which a
+    /// handle's own manifest or a restored one may lack.
+    pub fn keep_reused_row_ids(&mut self, parent: &TableState, is_overwrite: bool) {
+        let message = &mut self.message;
+        record_reused_row_ids(message, parent.definition.reused_row_id_end);
+        let is_reused = |it: &pb::DataFragment| it.id < parent.next_fragment_id.0.into();
+        if is_overwrite
+            && message.reader_feature_flags & FLAG_STABLE_ROW_IDS == 0
+            && message.fragments.iter().any(is_reused)
+        {
+            record_reused_row_ids(message, compute_row_id_end(parent));
+        }
     }
 
     /// The manifest's state without its fragments. It never lowers the counters of `parent`.

@@ -10,8 +10,8 @@ use lance_table::{
     system_index::{frag_reuse::FRAG_REUSE_INDEX_NAME, mem_wal::MEM_WAL_INDEX_NAME},
 };
 use pennon_core::{
-    Error, ErrorKind, FragmentId, FragmentState, Index, Intent, Result, TableState, Version,
-    ensure, error,
+    Error, ErrorKind, FragmentId, FragmentState, Index, Intent, REUSED_ROW_ID_END_KEY, Result,
+    TableState, Version, ensure, error,
 };
 use prost::Message;
 
@@ -62,6 +62,8 @@ pub(super) struct Permissions {
     can_replace_columns: bool,
     can_change_schema: bool,
     can_change_config: bool,
+    /// Whether an UpdateConfig names [`REUSED_ROW_ID_END_KEY`].
+    pub sets_reused_row_id_end: bool,
 }
 
 impl Permissions {
@@ -165,7 +167,10 @@ impl Permissions {
                 self.can_replace_columns = true;
                 "DataReplacement"
             }
-            Operation::UpdateConfig(_) => {
+            Operation::UpdateConfig(update) => {
+                let entries = update.config_updates.into_iter().flat_map(|it| it.update_entries);
+                self.sets_reused_row_id_end =
+                    entries.map(|entry| entry.key).any(|key| key == REUSED_ROW_ID_END_KEY);
                 (self.can_change_schema, self.can_change_config) = (true, true);
                 "UpdateConfig"
             }
@@ -358,7 +363,12 @@ impl Permissions {
         self.require(is_new_table || old.has_stable_row_ids == new.has_stable_row_ids, || {
             "turns stable row ids on or off".into()
         })?;
-        let (old, new) = (decode_definition(old)?, decode_definition(new)?);
+        let (mut old, mut new) = (decode_definition(old)?, decode_definition(new)?);
+        // A restore gets the value of its parent.
+        if matches!(self.base, Base::Rollback(_)) {
+            old.config.remove(REUSED_ROW_ID_END_KEY);
+            new.config.remove(REUSED_ROW_ID_END_KEY);
+        }
         let is_config_kept = old.config == new.config && old.table_metadata == new.table_metadata;
         self.require(self.can_change_config || is_config_kept, || {
             "changes the configuration".into()

@@ -139,7 +139,7 @@ pub async fn translate_row_transaction(
         dependency_version: None,
         is_edit: !transaction.is_append(),
         needs_reload: false,
-        corrected_indices: None,
+        index_correction: None,
         released_rows,
     })
 }

@@ -12,12 +12,13 @@ use lance_table::format::pb::{
     transaction::{CreateIndex, Operation},
 };
 use pennon_core::{
-    Delta, ErrorKind, Index, Intent, Result, TableState, TransactionId, Version, error,
+    Delta, ErrorKind, FragmentId, Index, Intent, Result, TableState, TransactionId, Version, error,
 };
 use prost::Message;
 
 use super::TableSource;
 use crate::{
+    build_empty_commit,
     index::build_index_message,
     index_summary::{build_index_commit, is_system_index},
 };
@@ -45,7 +46,7 @@ pub(super) fn build_index_operation(parent: &TableState, indices: &[Index]) -> R
 }
 
 /// The commit that gives `parent` the segments `indices`, and for which [`is_index_upkeep`] holds.
-pub fn build_index_upkeep_commit(
+pub(super) fn build_index_upkeep_commit(
     parent: &TableState,
     transaction_id: TransactionId,
     indices: Vec<Index>,
@@ -59,6 +60,44 @@ pub fn build_index_upkeep_commit(
         *transaction = [&transaction[..], &suffix.encode_to_vec()].concat().into();
     }
     Ok(intent)
+}
+
+/// The segments that the table must have before a client's commit, whose next attempt builds on them.
+pub enum IndexCorrection {
+    SeenSegments(Vec<Index>),
+    /// The same segments, which cover unused fragment ids below this next one.
+    Coverage(Vec<Index>, FragmentId),
+}
+
+impl IndexCorrection {
+    pub fn build_commit(
+        self,
+        parent: &TableState,
+        transaction_id: TransactionId,
+    ) -> Result<Intent> {
+        match self {
+            Self::SeenSegments(indices) => {
+                build_index_upkeep_commit(parent, transaction_id, indices)
+            }
+            // It is no upkeep, because a compaction conflicts with a version that its listing omits.
+            Self::Coverage(indices, next_fragment_id) => {
+                let mut intent = build_empty_commit(parent, transaction_id);
+                if let Intent::Lance { change, .. } = &mut intent {
+                    (change.indices, change.next_fragment_id) =
+                        (Some(indices.into()), next_fragment_id);
+                }
+                Ok(intent)
+            }
+        }
+    }
+}
+
+/// Whether `delta` is the commit of an [`IndexCorrection::Coverage`].
+pub(crate) fn is_coverage_correction(delta: &Delta) -> bool {
+    let pennon_core::Operation::Lance { transaction, .. } = &delta.operation else { return false };
+    delta.change.indices.is_some()
+        && pb::Transaction::decode(&transaction[..])
+            .is_ok_and(|it| it.operation == Some(Operation::UpdateConfig(Default::default())))
 }
 
 fn has_segment(indices: &[Index], segment: &Index) -> bool {

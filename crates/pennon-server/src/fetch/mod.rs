@@ -397,12 +397,12 @@ fn check_request(schemas: &Schemas, request: &FetchRequest, has_absent_row: bool
             "the keys were looked up before their JSON was normalized"
         );
     }
-    ensure!(
-        matches!(request.version, VersionSelector::Pinned(_))
-            || !matches!(&request.rows, RowSelector::RowIds(row_ids) if !row_ids.is_empty())
-            || schemas.definition.has_stable_row_ids,
-        InvalidInput,
-        "the table has no stable row ids, so a take must name the version that its row ids came from"
-    );
+    if let RowSelector::RowIds(row_ids) = &request.rows
+        && !row_ids.is_empty()
+        && !matches!(request.version, VersionSelector::Pinned(_))
+    {
+        let request = "a take must name the version that its row ids came from";
+        schemas.definition.check_unversioned_row_ids(row_ids, request)?;
+    }
     Ok(())
 }

@@ -6,14 +6,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use pennon_core::{
-    DataFile, Delta, Error, ErrorKind, Operation, Result, TableId, TableInfo, TableName,
-    TableState, Version, error,
-    layout::{FileNamer, get_object_key},
+    DataFile, Delta, Error, ErrorKind, Operation, RecoveryDistance, Result, TableId, TableInfo,
+    TableName, TableState, Version, error,
+    layout::{FileNamer, get_object_key, parse_default_table_id},
     manifest_fence::remove_fence,
     names::{check_new_location, check_new_name},
 };
 use pennon_lance::{
-    Adoption, DECODED_MANIFEST_FACTOR, FileSource, HistoryTranslator, OutdatedMetadata,
+    Adoption, DECODED_MANIFEST_FACTOR, FileSource, HistoryTranslator, OutdatedMetadata, RowIdReuse,
     TableSchema, TableSource, check_unique_keys, find_outdated_metadata, generate_next_fence,
     is_read_only_manifest, recount_rows,
 };
@@ -81,8 +81,7 @@ pub async fn register_table(
             .check_registration(name.clone(), source.location.clone(), properties.clone())
             .await?;
         let (registration, fence) =
-            read_registration(&source, name, primary_key.as_deref(), properties, Version::FIRST)
-                .await?;
+            read_registration(&source, name, primary_key.as_deref(), properties, None).await?;
         let result = fence_and_register(registrar, registration, &fence).await;
         match &result {
             Ok(info) => {
@@ -157,14 +156,13 @@ async fn withdraw_fence(source: &BucketTable, fence: &Fence, error: &Error) -> R
     store.update_object(&fence.key, priority, unfence).await
 }
 
-/// Reads and checks the table, and writes nothing. No version before `first_stable_version` gets
-/// stable row ids.
+/// Reads and checks the table, and writes nothing. No version before `known_reuse` gets stable row ids.
 async fn read_registration(
     source: &Arc<BucketTable>,
     name: TableName,
     primary_key: Option<&str>,
     properties: BTreeMap<String, String>,
-    first_stable_version: Version,
+    known_reuse: Option<RowIdReuse>,
 ) -> Result<(Registration, Fence)> {
     let (Registrar { cluster, runtime, store, .. }, location) =
         (&*source.registrar, &source.location);
@@ -184,7 +182,7 @@ async fn read_registration(
     let mut translator = HistoryTranslator::new(source.clone());
     translator.assign_row_ids_as_for(
         &store.get(&manifests[&head_version].key, Priority::Demand).await?,
-        first_stable_version,
+        known_reuse,
     );
     let reads = manifests.into_iter().map(|(version, ObjectInfo { key, .. })| {
         let store = store.clone();
@@ -231,10 +229,10 @@ async fn read_registration(
         head_file = file;
     }
     // One stable row id must not name two rows, so the versions before the reuse keep their addresses.
-    if let Some(version) = translator.get_last_reuse_version() {
+    if let reuse @ Some(_) = translator.get_found_reuse() {
         drop((states, translator, stored_keys, directory, head_file));
         source.memory.shrink(u64::MAX).await?;
-        return Box::pin(read_registration(source, name, primary_key, properties, version)).await;
+        return Box::pin(read_registration(source, name, primary_key, properties, reuse)).await;
     }
     let schema = TableSchema::new(&translator.get_state().definition)?;
     pennon_rows::check_null_row_size(schema.get_arrow_schema())?;
@@ -245,14 +243,32 @@ async fn read_registration(
         ));
     }
     drop(stored_keys);
-    let version = Version(head_version.0.saturating_add(1));
     let transaction_id = cluster.catalog.new_transaction_id();
-    let adoption = Adoption { assigns_row_ids: true, primary_key };
+    let follows_writable_head = !is_read_only_manifest(&head_file);
+    // The export of a table that a catalog has lost. Its later versions were lost too, and a transaction
+    // that has read one must not land.
+    let is_lost_table = !follows_writable_head && parse_default_table_id(location).is_some();
+    let resumed_head = is_lost_table.then(|| {
+        let mut state = translator.get_state().clone();
+        let distance = RecoveryDistance { incarnation_count: 1, is_lead_bounded: true };
+        state.resume_after_recovery(distance, transaction_id.get_timestamp_ms());
+        state
+    });
+    let resumed_head = resumed_head.as_ref();
+    let version = resumed_head.map_or(Version(head_version.0.saturating_add(1)), |it| it.version);
+    let reused_row_id_end = known_reuse.map_or(0, |reuse| reuse.end_row_id);
+    let adoption = Adoption { assigns_row_ids: true, reused_row_id_end, primary_key, resumed_head };
     let file = generate_next_fence(&head_file, transaction_id, adoption)?;
-    let delta = translator.translate_next(version, &file).await?;
+    let mut delta = translator.translate_next(version, &file).await?;
     // Lance declares primary keys but does not enforce them.
     check_unique_keys(translator.get_state(), source.clone()).await?;
-    states.push((translator.get_state().clone(), delta));
+    let mut state = translator.get_state().clone();
+    if let Some(resumed_head) = resumed_head {
+        state.version_gaps = resumed_head.version_gaps.clone();
+        // A Lance commit across the gap fails on a version without a transaction.
+        delta.operation = Operation::Lance { transaction: Bytes::new(), is_row_level: false };
+    }
+    states.push((state, delta));
     let fence = Fence {
         key: directory.format_manifest_key(version),
         version,
@@ -261,7 +277,7 @@ async fn read_registration(
             &generate_next_fence(&head_file, transaction_id, Adoption::default())?,
             transaction_id.get_timestamp_ms(),
         ),
-        follows_writable_head: !is_read_only_manifest(&head_file),
+        follows_writable_head,
     };
 
     let mut history_bytes = 0;

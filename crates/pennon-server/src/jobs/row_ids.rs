@@ -55,7 +55,13 @@ impl RowIdAssigner {
     }
 
     async fn assign_row_ids(&self, table: &Table) -> Result<()> {
-        let build_intent = |transaction_id| build_row_id_commit(&table.get_head(), transaction_id);
+        let is_tracked = self.cluster.catalog.read_metadata(|metadata| {
+            metadata.tables.get(&table.get_id()).map(|info| info.tracks_row_id_reuse)
+        });
+        let Some(tracks_row_id_reuse) = is_tracked else { return Ok(()) };
+        let build_intent = |transaction_id| {
+            build_row_id_commit(&table.get_head(), tracks_row_id_reuse, transaction_id)
+        };
         // The commit pauses the table's writers, which a table that keeps its addresses must not notice.
         if build_intent(TransactionId::default())?.is_some() {
             self.committer.commit_on_head(table, build_intent).await?;

@@ -11,8 +11,7 @@ use pennon_core::{
     TransactionId, Version, ensure,
 };
 use pennon_lance::{
-    RowTransaction, TranslatedCommit, build_index_upkeep_commit, translate_manifest,
-    translate_row_transaction,
+    RowTransaction, TranslatedCommit, translate_manifest, translate_row_transaction,
 };
 use pennon_proto::catalog::VersionRange;
 use pennon_proto::service::{RowSelector, VersionSelector};
@@ -45,7 +44,7 @@ pub(super) async fn prepare_staged_manifest(
     let source = CommitSource::open(committer, &table, true).await?;
     let prepare = async move {
         let translate = async {
-            let commit =
+            let mut commit =
                 translate_manifest(&parent, manifest, keeps_own_manifest, source.clone()).await?;
             if commit.is_edit {
                 source.check_files_follow_restore(&parent)?;
@@ -55,10 +54,10 @@ pub(super) async fn prepare_staged_manifest(
                 check_retained_versions(&source.committer, table_id, read_version, parent.version)
                     .await?;
             }
-            if let Some(indices) = commit.corrected_indices.clone() {
+            if let Some(correction) = commit.index_correction.take() {
                 let catalog = &source.committer.cluster.catalog;
                 let transaction_id = catalog.new_transaction_id();
-                let intent = build_index_upkeep_commit(&parent, transaction_id, indices)?;
+                let intent = correction.build_commit(&parent, transaction_id)?;
                 catalog.commit(CommitRequest { transaction_id, table_id, intent }).await?;
                 check_next_version(version, version)?;
             }

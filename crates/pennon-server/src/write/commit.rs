@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     CommitRequest, CommitResult, DeletedRow, Error, ErrorKind, Intent, KeyList, NewFragment,
-    Result, RowId, RowTtl, TableHistory, Version, WriteIntent, ensure, error, format_key,
+    Result, RowId, RowTtl, TableHistory, Version, WriteIntent, error, format_key,
 };
 use pennon_proto::service::{FetchRequest, RowSelector, VersionSelector};
 use pennon_rows::{check_keys, convert_typed_keys, encode_keys};
@@ -108,11 +108,10 @@ impl<'a> Write<'a> {
             }
             RowSelector::RowIds(row_ids) => {
                 check_key_count(row_ids.len())?;
-                ensure!(
-                    schemas.definition.has_stable_row_ids || self.options.base_version.is_some(),
-                    InvalidInput,
-                    "a delete by row id needs a base version, because the table has no stable row ids"
-                );
+                if self.options.base_version.is_none() {
+                    let request = "a delete by row id needs a base version";
+                    schemas.definition.check_unversioned_row_ids(row_ids, request)?;
+                }
                 row_ids.sort_unstable();
                 row_ids.dedup();
                 let key_count = row_ids.len();

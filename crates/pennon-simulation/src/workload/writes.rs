@@ -175,6 +175,7 @@ fn build_request(
                 has_stable_row_ids: true,
                 dropped_fields: Default::default(),
                 former_field_names: Vec::new(),
+                reused_row_id_end: 0,
             });
             Intent::Create { definition, write: intent }
         }
