@@ -3,7 +3,9 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use pennon_core::{DataFile, ErrorKind, Result, error};
+use pennon_core::{
+    DataFile, ErrorKind, FileId, FileLocation, Result, TableHistory, Version, error,
+};
 use pennon_store::Priority;
 
 use super::caller::Caller;
@@ -11,7 +13,11 @@ use crate::{
     api::Services,
     lance_files::{ObjectPath, find_tag_file, get_deletion_file, get_manifest},
     pages::{LoadOptions, StoredFile},
+    tables::Table,
 };
+
+/// How far [`find_new_file_size`] looks back, in fragments and in versions.
+const NEW_FILE_WINDOW: usize = 256;
 
 #[derive(Clone)]
 enum Contents {
@@ -71,13 +77,19 @@ impl Object {
                 }
             }
             ObjectPath::GeneratedDataFile(name) => {
-                match services.cluster.create_file_namer(info.id).parse_stored_file_name(name)? {
-                    (id, location, Some(size_bytes)) => {
+                let namer = services.cluster.create_file_namer(info.id);
+                let (id, location, size_bytes) = namer.parse_stored_file_name(name)?;
+                let find_size = |table: &Arc<Table>| {
+                    let is_standalone = location == FileLocation::Standalone;
+                    is_standalone.then(|| table.read_history(|it| find_new_file_size(it, id)))?
+                };
+                match size_bytes.or_else(|| services.tables.read_table(info.id, find_size)?) {
+                    Some(size_bytes) => {
                         let file =
                             DataFile { id, location, size_bytes, lance_metadata: Bytes::new() };
                         (size_bytes, Contents::Stored(StoredFile::for_data_file(info, &file)))
                     }
-                    _ => open_stored().await?,
+                    None => open_stored().await?,
                 }
             }
             ObjectPath::Transaction | ObjectPath::ClientFile | ObjectPath::ReadOnlyFile => {
@@ -115,6 +127,19 @@ impl Object {
             }
         }
     }
+}
+
+/// The size of a standalone file of the newest fragments, or of a merge output that the next merge has
+/// just replaced. A search reads each of them, and would otherwise wait for a HEAD to the store.
+fn find_new_file_size(history: &TableHistory, file_id: FileId) -> Option<u64> {
+    let head = history.get_head();
+    let start_version = Version(head.version.0.saturating_sub(NEW_FILE_WINDOW as u64));
+    let outputs =
+        history.iter_relocations_after(start_version).flat_map(|it| &it.change.added_fragments);
+    let fragments = head.fragments.values().rev().take(NEW_FILE_WINDOW).chain(outputs);
+    let mut files = fragments.flat_map(|state| &state.fragment.files);
+    let file = files.find(|it| it.id == file_id && it.location == FileLocation::Standalone)?;
+    Some(file.size_bytes)
 }
 
 /// `revision` is the version of a tag, or the size of any other object. A client may reuse the name
