@@ -84,8 +84,12 @@ impl Node {
             || Channel::new(&status.rpc_address, connector.clone(), credential.clone());
         let read_channels =
             Vec::from_iter(std::iter::repeat_with(build_channel).take(connection_count));
-        let monitor =
-            HealthMonitor::new(read_channels[0].clone(), method::PING, MAX_PING_RETRY_DELAY);
+        let monitor = HealthMonitor::new(
+            read_channels[0].clone(),
+            read_channels.clone(),
+            method::PING,
+            MAX_PING_RETRY_DELAY,
+        );
         Self {
             id: status.id,
             url: status.url.clone(),

@@ -1,7 +1,8 @@
 //! Whether a remote node answers promptly, as one caller sees it.
 //!
 //! A late call does not show why it is late, so it starts a probe, which all calls to the node
-//! share. The result only orders the nodes and ends waits early. See `journal/silent-nodes.md`.
+//! share. The result orders the nodes, ends waits early and closes the connections on which a node
+//! has fallen silent. See `journal/silent-nodes.md`.
 
 use std::{
     sync::{
@@ -24,6 +25,10 @@ use super::{Body, Channel};
 const PING_TIMEOUT: Duration = Duration::from_millis(300);
 /// The mean time between two pings of a node that is not down.
 const PING_INTERVAL: Duration = Duration::from_millis(10);
+/// While every ping of a slow node is late, the interval is this multiple of their round trip. So the
+/// pings on a full link fall as its queue grows. It is below `PENALTY_FACTOR`, which keeps the node slow.
+const LATE_INTERVAL_FACTOR: u32 = 4;
+const MAX_PING_INTERVAL: Duration = Duration::from_millis(400);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The time for which pings were late, times this, is added to a penalty that expires in real time.
 /// It therefore grows while a node is late for over a tenth of the time.
@@ -59,13 +64,20 @@ pub struct HealthMonitor {
     silent_since: Mutex<Option<Instant>>,
     penalty_end: Mutex<Instant>,
     channel: Channel,
+    call_channels: Vec<Channel>,
     ping_method: u8,
     max_retry_delay: Duration,
 }
 
 impl HealthMonitor {
-    /// The pauses between the pings of a node that is down grow up to `max_retry_delay`.
-    pub fn new(channel: Channel, ping_method: u8, max_retry_delay: Duration) -> Arc<Self> {
+    /// It pings on `channel`, and closes those of `call_channels` that wait for a node that stays down.
+    /// The pauses between the pings of such a node grow up to `max_retry_delay`.
+    pub fn new(
+        channel: Channel,
+        call_channels: Vec<Channel>,
+        ping_method: u8,
+        max_retry_delay: Duration,
+    ) -> Arc<Self> {
         Arc::new(Self {
             health: (Health::Responsive as u8).into(),
             has_answered: false.into(),
@@ -76,6 +88,7 @@ impl HealthMonitor {
             silent_since: Mutex::default(),
             penalty_end: Mutex::new(Instant::now()),
             channel,
+            call_channels,
             ping_method,
             max_retry_delay,
         })
@@ -147,6 +160,13 @@ impl HealthMonitor {
         }
     }
 
+    /// TCP doubles its retransmission timeout during an outage. A connection with an unanswered call
+    /// would stay silent for up to the outage's length after its end, while pings are answered.
+    fn report_unanswered_calls(&self) {
+        let connections = self.call_channels.iter().filter_map(Channel::get_open_connection);
+        connections.filter(|it| it.count_pending_calls() > 0).for_each(|it| it.report_timeout());
+    }
+
     /// Returns the remaining penalty.
     fn add_penalty(&self, late_duration: Duration) -> Duration {
         let (now, mut end) = (Instant::now(), self.penalty_end.lock());
@@ -189,13 +209,16 @@ async fn run_probe(monitor: Weak<HealthMonitor>) {
     // It differs between callers, so that they return to a node one after another.
     let recovery_penalty = SLOW_PENALTY.mul_f64(rand::random_range(0.1..1.0));
     let (mut retry_delay, mut is_slow) = (MIN_RETRY_DELAY, false);
+    let mut last_late_duration = Duration::ZERO;
     while let Some(monitor) = monitor.upgrade() {
         let has_demand = monitor.has_demand.swap(false, Relaxed);
-        let late_duration = match monitor.get_health() == Health::Slow && !has_demand {
+        let is_skipped = monitor.get_health() == Health::Slow && !has_demand;
+        let late_duration = match is_skipped {
             true => Some(Duration::ZERO),
             false => monitor.send_ping(PING_TIMEOUT.max(retry_delay)).await,
         };
         let Some(late_duration) = late_duration else {
+            monitor.report_unanswered_calls();
             sleep(retry_delay).await;
             retry_delay = monitor.max_retry_delay.min(retry_delay * 2);
             continue;
@@ -205,7 +228,15 @@ async fn run_probe(monitor: Weak<HealthMonitor>) {
         let health = if is_slow { Health::Slow } else { Health::Responsive };
         monitor.set_health(health, Instant::now());
         retry_delay = MIN_RETRY_DELAY;
-        sleep(PING_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+        let mut interval = PING_INTERVAL;
+        if !is_skipped {
+            let earlier_duration = std::mem::replace(&mut last_late_duration, late_duration);
+            let late_interval = LATE_INTERVAL_FACTOR * late_duration.min(earlier_duration);
+            if is_slow {
+                interval = late_interval.clamp(PING_INTERVAL, MAX_PING_INTERVAL);
+            }
+        }
+        sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
         if monitor.get_health() == Health::Responsive {
             monitor.is_probing.store(false, Relaxed);
             // A call may have failed just before that store, and found the probe still running.
@@ -235,16 +266,19 @@ mod tests {
     #[derive(Clone)]
     struct PausedNode {
         resumed_at: Arc<Mutex<Instant>>,
+        /// Of each answer after the handshake.
+        delay: Arc<Mutex<Duration>>,
         ping_count: Arc<Mutex<usize>>,
     }
 
     impl PausedNode {
         fn start() -> (Self, Arc<HealthMonitor>) {
             let resumed_at = Arc::new(Mutex::new(Instant::now()));
-            let node = Self { resumed_at, ping_count: Arc::default() };
+            let node = Self { resumed_at, delay: Arc::default(), ping_count: Arc::default() };
             let credential = Credential::ApiKey("key".into());
-            let channel = Channel::new("node", Arc::new(node.clone()), credential);
-            (node, HealthMonitor::new(channel, 0, Duration::from_secs(1)))
+            let [channel, call_channels @ ..] =
+                [(); 3].map(|()| Channel::new("node", Arc::new(node.clone()), credential.clone()));
+            (node, HealthMonitor::new(channel, call_channels.into(), 0, Duration::from_secs(1)))
         }
 
         fn pause_for_ms(&self, duration_ms: u64) {
@@ -266,6 +300,10 @@ mod tests {
 
         async fn handle(&self, (): &(), _: u8, _: Bytes) -> Result<Body> {
             *self.ping_count.lock() += 1;
+            let delay = *self.delay.lock();
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
             self.wait_until_resumed().map(|()| Ok(Body::default())).await
         }
     }
@@ -324,6 +362,35 @@ mod tests {
         monitor.wait_until(|health| health == Health::Slow).await;
         monitor.wait_until(|health| health == Health::Responsive).await;
         assert_eq!(*node.ping_count.lock(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn node_behind_a_full_link_stays_slow_with_few_pings() {
+        let (node, monitor) = PausedNode::start();
+        *node.delay.lock() = Duration::from_millis(40);
+        for time_ms in 0..10_000 {
+            monitor.start_probe(MAX_LATENCY);
+            let health = check_health_after_ms(&monitor, 1).await;
+            assert!(time_ms < 200 || health >= Health::Slow, "{health:?} at {time_ms} ms");
+        }
+        assert!(*node.ping_count.lock() < 70, "{} pings", node.ping_count.lock());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_long_silence_closes_a_connection_and_only_one_with_an_unanswered_call() {
+        for (pause_ms, is_closed) in [(1500, false), (10_000, true)] {
+            let (node, monitor) = PausedNode::start();
+            let busy_connection = monitor.call_channels[0].get_connection().await.unwrap();
+            let idle_connection = monitor.call_channels[1].get_connection().await.unwrap();
+            node.pause_for_ms(pause_ms);
+            drop(busy_connection.send(0, Body::default()).unwrap());
+            monitor.start_probe(MAX_LATENCY);
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(
+                [busy_connection.is_closed(), idle_connection.is_closed()],
+                [is_closed, false]
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -60,11 +60,19 @@ impl PeerLink {
         runtime: Handle,
     ) -> Arc<Self> {
         let ping_channel = create_channel();
+        let [channels, fetch_channels] =
+            [(); 2].map(|()| std::array::from_fn(|_| create_channel()));
+        let call_channels = channels.iter().chain(&fetch_channels).cloned().collect();
         Arc::new(Self {
             node_id,
-            channels: std::array::from_fn(|_| create_channel()),
-            fetch_channels: std::array::from_fn(|_| create_channel()),
-            monitor: HealthMonitor::new(ping_channel.clone(), PING, PING_RETRY_DELAY),
+            channels,
+            fetch_channels,
+            monitor: HealthMonitor::new(
+                ping_channel.clone(),
+                call_channels,
+                PING,
+                PING_RETRY_DELAY,
+            ),
             ping_channel,
             min_round_trip: Mutex::default(),
             call_count: AtomicUsize::new(0),
