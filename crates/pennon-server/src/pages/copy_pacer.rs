@@ -3,26 +3,23 @@
 //! The rate falls after each interval in which over 1% of the waits for the disk, or of the passes of
 //! the RPC threads, were slow, or in which the node's link had a queue. It grows otherwise. See journal/refills.md.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use pennon_cache::{DelayCounter, DelayCounts, PageCache};
+use pennon_cache::{DelayCounts, PageCache};
 use tokio::{
     runtime::Handle,
     sync::Mutex,
     time::{Instant, sleep},
 };
 
+use super::link_probe::LinkProbe;
 use crate::{cluster::ClusterView, runtime::get_pass_delays};
 
 const INTERVAL: Duration = Duration::from_millis(25);
 /// Copies continue under any load, since they may be its remedy.
 const MIN_BYTES_PER_S: f64 = 32e6;
+/// A delay of the link at up to this rate is one that pacing cannot remove.
+const MAX_LOW_BYTES_PER_S: f64 = 1.5 * MIN_BYTES_PER_S;
 /// The first rate of a node that answers fetches. Any other starts at `MAX_BYTES_PER_S`.
 const INITIAL_BYTES_PER_S: f64 = 96e6;
 const MAX_BYTES_PER_S: f64 = 16e9;
@@ -41,7 +38,6 @@ const SAMPLE_WEIGHT: f64 = 0.3;
 pub struct CopyPacer {
     cache: Arc<PageCache>,
     link: Arc<LinkProbe>,
-    workers: Handle,
     /// Its queue orders the callers.
     control: Mutex<RateControl>,
 }
@@ -56,38 +52,19 @@ struct Delays {
 impl CopyPacer {
     pub fn new(cache: Arc<PageCache>, cluster: Arc<ClusterView>, workers: Handle) -> Self {
         let control = RateControl::new(Instant::now(), Delays::default(), INITIAL_BYTES_PER_S);
-        let link = LinkProbe { cluster, delays: DelayCounter::new(), is_running: false.into() };
-        Self { cache, link: Arc::new(link), workers, control: Mutex::new(control) }
+        Self { cache, link: LinkProbe::new(cluster, workers), control: Mutex::new(control) }
     }
 
     /// Waits until the earlier callers' bytes are within the rate, and counts `size_bytes`.
     pub async fn pace_bytes(&self, size_bytes: u64) {
         let mut control = self.control.lock().await;
         loop {
-            if !self.link.is_running.swap(true, Relaxed) {
-                self.workers.spawn(self.link.clone().take_sample());
-            }
+            self.link.start_sample(control.is_rate_low());
             let fetches = [self.cache.get_read_delays(), get_pass_delays()];
-            let delays = Delays { fetches, link: self.link.delays.get_counts() };
+            let delays = Delays { fetches, link: self.link.get_counts() };
             let Some(wait) = control.admit(Instant::now(), delays, size_bytes) else { return };
             sleep(wait).await;
         }
-    }
-}
-
-/// A fetch's wait in the link is outside the node, so pings stand for it.
-struct LinkProbe {
-    cluster: Arc<ClusterView>,
-    delays: DelayCounter,
-    is_running: AtomicBool,
-}
-
-impl LinkProbe {
-    async fn take_sample(self: Arc<Self>) {
-        let (delay, ()) =
-            tokio::join!(self.cluster.peers.measure_link_delay(), sleep(INTERVAL / 2));
-        delay.into_iter().for_each(|delay| self.delays.record_delay(delay));
-        self.is_running.store(false, Relaxed);
     }
 }
 
@@ -117,6 +94,10 @@ impl RateControl {
             interval_bytes: 0,
             has_waited: false,
         }
+    }
+
+    fn is_rate_low(&self) -> bool {
+        self.bytes_per_s <= MAX_LOW_BYTES_PER_S
     }
 
     /// Counts `size_bytes`, or returns how long to wait before the next attempt.
@@ -170,7 +151,9 @@ impl RateControl {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::{super::link_probe::LinkDelays, *};
 
     /// Copies up to 2 GB/s for 10 s beside one fetch a millisecond, which is slow if the last 50 ms
     /// copied faster than `max_bytes_per_s`. Returns the mean rate, and the share of slow fetches.
@@ -217,6 +200,37 @@ mod tests {
         });
         assert!((300e6..500e6).contains(&bytes_per_s), "{bytes_per_s}");
         assert!(simulate_signal(500e6, |link| Delays { link, ..Delays::default() }).0 > 1.9e9);
+    }
+
+    /// Copies for 30 s over a link of 400 MB/s with 2 to 30 ms of noise. Returns the mean rate, and
+    /// the 99th percentile of the link's queue in seconds.
+    fn simulate_noisy_link() -> (f64, f64) {
+        let (started_at, mut rng) = (Instant::now(), StdRng::seed_from_u64(1));
+        let mut control = RateControl::new(started_at, Delays::default(), INITIAL_BYTES_PER_S);
+        let (mut link, mut fetches) = (LinkDelays::default(), DelayCounts::default());
+        let (mut total_bytes, mut queues_s) = (0.0, vec![0.0_f64]);
+        for time_ms in 0..30_000 {
+            let (now, queue_s) =
+                (started_at + Duration::from_millis(time_ms), queues_s[time_ms as usize]);
+            if time_ms % 15 == 0 {
+                let delay = Duration::from_secs_f64(queue_s + rng.random_range(0.002..0.030));
+                link.record_delay(now, delay, control.is_rate_low());
+            }
+            fetches.total_count += 1;
+            let delays = Delays { fetches: [fetches; 2], link: link.get_counts() };
+            let admitted = (0..8).take_while(|_| control.admit(now, delays, 250_000).is_none());
+            let size_bytes = admitted.count() as f64 * 250e3;
+            total_bytes += size_bytes;
+            queues_s.push((queue_s + size_bytes / 400e6 - 0.001).max(0.0));
+        }
+        queues_s.sort_by(f64::total_cmp);
+        (total_bytes / 30.0, queues_s[queues_s.len() * 99 / 100])
+    }
+
+    #[test]
+    fn noise_of_the_link_does_not_hold_the_rate_at_its_minimum() {
+        let (bytes_per_s, queue_s) = simulate_noisy_link();
+        assert!(bytes_per_s > 200e6 && queue_s < 0.030, "{bytes_per_s} B/s, {queue_s} s");
     }
 
     #[test]

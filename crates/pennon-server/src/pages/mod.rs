@@ -13,6 +13,7 @@ mod fill_groups;
 mod key_pages;
 mod key_slices;
 mod large_values;
+mod link_probe;
 mod miss_signal;
 mod partial_extents;
 mod peer_reads;
