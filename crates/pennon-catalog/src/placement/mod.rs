@@ -5,6 +5,7 @@ mod monitor;
 mod planner;
 mod selection;
 mod splitting;
+mod table_loads;
 #[cfg(test)]
 mod tests;
 mod working_set;

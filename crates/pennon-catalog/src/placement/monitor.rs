@@ -19,6 +19,7 @@ use super::{
     planner::{Departures, NodeInput, NodeState, TableInput, plan_placements},
     selection::{MAJOR_SHARE, TableSelector},
     splitting::RowSamples,
+    table_loads::{TableLoads, TableSize},
 };
 use crate::{
     context::Context,
@@ -41,10 +42,6 @@ const FULL_RESTART_GRACE: Duration = Duration::from_secs(3);
 /// A node that was unreachable for longer lacks so many new rows, which are the most read, that it
 /// warms its shards again before it serves them.
 const MAX_WARM_ABSENCE: Duration = Duration::from_secs(5);
-/// The weight of the newest second in a table's smoothed fetch rate.
-const LOAD_SMOOTHING_WEIGHT: f64 = 0.2;
-/// A lower smoothed fetch rate is forgotten.
-const MIN_SMOOTHED_LOAD: f64 = 0.05;
 /// A fetch rate that is this many times below the smoothed one is no fluctuation.
 const MAX_LOAD_DROP_FACTOR: f64 = 4.0;
 /// The load of a table's shards is estimated from this many of its last sampled fetches.
@@ -192,7 +189,7 @@ impl NodeMonitor {
             planned_at: started_at,
             all_silent_at: None,
             selector: TableSelector::default(),
-            table_loads: BTreeMap::new(),
+            table_loads: TableLoads::default(),
             fetch_samples: BTreeMap::new(),
             node_capacities: BTreeMap::new(),
             departures: Departures::new(),
@@ -231,8 +228,7 @@ struct Controller {
     /// When no node had sent a heartbeat for half of `node_timeout_ms`.
     all_silent_at: Option<Instant>,
     selector: TableSelector,
-    /// Smoothed fetches a second, of the tables that have some.
-    table_loads: BTreeMap<TableId, f64>,
+    table_loads: TableLoads,
     /// See [`TableInput::fetch_samples`]. The oldest come first.
     fetch_samples: BTreeMap<TableId, Vec<(RowId, f32)>>,
     /// Smoothed table bytes.
@@ -452,32 +448,38 @@ impl Controller {
             *cached_bytes = table.cached_bytes.max(*cached_bytes);
             *ratios = ratios.merge_maximum(table.page_ratios);
         }
-        let weight = if is_periodic { LOAD_SMOOTHING_WEIGHT } else { 0.0 };
-        self.table_loads.values_mut().for_each(|load| *load *= 1.0 - weight);
-        // A new leader has no smoothed rates, and must not take hot tables for cold ones.
-        let is_new_leader = self.is_collecting_load();
-        for (&table_id, &(current_load, ..)) in usage.iter().filter(|it| it.1.0 > 0.0) {
-            let load = self.table_loads.entry(table_id).or_default();
-            *load += weight * current_load;
-            *load = if is_new_leader { load.max(current_load) } else { *load };
+        let compute_size_bytes = |id: TableId| {
+            let (_, cached_bytes, ratios) = usage.get(&id).copied().unwrap_or_default();
+            let file_bytes = state.tables.get(&id)?.size_bytes.max(cached_bytes);
+            Some((file_bytes as f64 * ratios.get_total()) as u64)
+        };
+        let current_loads = usage.iter().map(|(table_id, usage)| (*table_id, usage.0));
+        if is_periodic {
+            self.table_loads.record_second(current_loads.clone().collect(), |id| {
+                let row_count = state.tables.get(&id)?.history.get_head().count_live_rows();
+                Some(TableSize { size_bytes: compute_size_bytes(id)?, row_count })
+            });
         }
-        self.table_loads.retain(|_, load| *load >= MIN_SMOOTHED_LOAD);
+        // A new leader has no smoothed rates, and must not take hot tables for cold ones.
+        if self.is_collecting_load() {
+            self.table_loads.raise_loads(current_loads);
+        }
 
-        let min_major_load = MAJOR_SHARE * self.table_loads.values().sum::<f64>();
-        let hot_tables = self.table_loads.iter().filter(|it| *it.1 > min_major_load);
+        let min_major_load =
+            MAJOR_SHARE * self.table_loads.iter_loads().map(|it| it.1).sum::<f64>();
+        let hot_tables = self.table_loads.iter_loads().filter(|it| it.1 > min_major_load);
         let large_tables = usage
             .iter()
             .filter(|it| self.selector.is_large((it.1.1 as f64 * it.1.2.get_total()) as u64));
-        let major_ids = hot_tables.map(|it| *it.0).chain(large_tables.map(|it| *it.0)).collect();
+        let major_ids = hot_tables.map(|it| it.0).chain(large_tables.map(|it| *it.0)).collect();
         let selected_tables = self.selector.select_tables(state, &major_ids, is_periodic);
         let describe_table = |(id, weight)| {
-            let (current_load, cached_bytes, ratios) = usage.get(&id).copied().unwrap_or_default();
-            let smoothed_load = self.table_loads.get(&id).copied().unwrap_or_default();
-            let file_bytes = state.tables.get(&id)?.size_bytes.max(cached_bytes);
+            let (current_load, _, ratios) = usage.get(&id).copied().unwrap_or_default();
+            let smoothed_load = self.table_loads.get_load(id);
             Some(TableInput {
                 id,
                 placement: state.metadata.placements.get(&id)?.clone(),
-                size_bytes: (file_bytes as f64 * ratios.get_total()) as u64,
+                size_bytes: compute_size_bytes(id)?,
                 key_share: ratios.get_key_share(),
                 weight,
                 fetch_samples: self.fetch_samples.get(&id).cloned().unwrap_or_default(),
