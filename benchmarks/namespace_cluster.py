@@ -67,7 +67,7 @@ class Cluster:
     def get_metrics_address(self, node_id: int) -> str:
         return f"{self.get_host(node_id)}:{7600 + node_id}"
 
-    def start_process(self, command: list[Any], **options: Any) -> subprocess.Popen[Any]:
+    def start_process(self, command: Any, **options: Any) -> subprocess.Popen[Any]:
         process = self.stack.enter_context(subprocess.Popen(command, **options))
         self.stack.callback(process.kill)
         return process
@@ -108,6 +108,9 @@ class Cluster:
         stem.with_suffix(".toml").write_text("".join(lines))
         command = [self.binary, role, "--config", stem.with_suffix(".toml")]
         self.processes[node_id] = self.start_process([*self.prefixes.get(node_id, []), *command])
+
+    def restart_node(self, node_id: int) -> None:
+        self.processes[node_id] = self.start_process(self.processes[node_id].args)
 
     def find_leader(self) -> int | None:
         """`None` until every node is in service."""

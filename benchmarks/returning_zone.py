@@ -78,16 +78,19 @@ def stall_link(process: Any, node_id: int, megabytes_per_s: float) -> None:
                 time.sleep(duration_s)
 
 
+def list_zone_nodes(zone_number: int) -> list[int]:
+    return [it for it in NODE_IDS if get_zone_number(it) == zone_number]
+
+
 def connect_zone(zone_number: int, is_connected: bool) -> None:
-    node_ids = [it for it in NODE_IDS if get_zone_number(it) == zone_number]
+    node_ids = list_zone_nodes(zone_number)
     setting = "master switch" if is_connected else "nomaster"
     run_ip_commands([], "".join(f"link set port{it} {setting}\n" for it in node_ids))
 
 
 def kill_zone(cluster: Cluster, zone_number: int) -> None:
-    for node_id in NODE_IDS:
-        if get_zone_number(node_id) == zone_number:
-            cluster.processes[node_id].kill()
+    for node_id in list_zone_nodes(zone_number):
+        cluster.processes[node_id].kill()
 
 
 def read_metrics(cluster: Cluster, node_id: int, samples: dict[int, Any], second: int) -> None:
@@ -137,6 +140,8 @@ def main() -> int:
             (return_at_s, partial(connect_zone, 1, True)),
             (kill_at_s, partial(kill_zone, cluster, 2)),
         ]
+        # The audit needs every voter.
+        steps += [(duration_s + 1, partial(cluster.restart_node, it)) for it in list_zone_nodes(2)]
         for node_id in CACHE_IDS:
             stall = partial(stall_link, shaper, node_id, arguments.link_mb_per_s)
             steps.append((-5, threading.Thread(target=stall, daemon=True).start))
