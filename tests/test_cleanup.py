@@ -70,9 +70,9 @@ def drop_new_table(cluster: Cluster) -> str:
 
 
 def wait_for_cleanup(cluster: Cluster) -> None:
-    """Returns once cleanup has purged a table that was dropped after the call."""
+    """Returns once cleanup has deleted a table that was dropped after the call."""
     location = drop_new_table(cluster)
-    wait_until(lambda: not list_paths(cluster, location), "a dropped table is purged")
+    wait_until(lambda: not list_paths(cluster, location), "a dropped table is deleted")
 
 
 def test_dropped_table_is_kept_for_its_retention(cluster: Cluster, unique_name: str) -> None:
@@ -96,7 +96,7 @@ def test_dropped_table_is_kept_for_its_retention(cluster: Cluster, unique_name: 
         database.undrop_table("absent")
 
 
-def test_earlier_table_is_undropped_only_by_id_once_the_last_one_is_purged(
+def test_earlier_table_is_undropped_only_by_id_once_the_last_one_is_deleted(
     cluster: Cluster, unique_name: str
 ) -> None:
     database = pennon.connect(cluster.url, cluster.api_key)
@@ -180,7 +180,7 @@ def test_drop_deletes_registered_files_only_after_the_user_set_the_retention(
     expected_paths = earlier_paths - own_files if is_retention_set else earlier_paths
     wait_for_cleanup(cluster)
     wait_until(
-        lambda: list_paths(cluster, plain_table.location) <= expected_paths, "the table is purged"
+        lambda: list_paths(cluster, plain_table.location) <= expected_paths, "the table is deleted"
     )
     assert list_paths(cluster, plain_table.location) == expected_paths
     if not is_retention_set:

@@ -181,7 +181,7 @@ def test_drop_after_a_failed_deregistration_leaves_the_table_as_registered(
     table.post("drop")
 
     wait_until(
-        lambda: plain_table.list_objects().keys() <= original_objects.keys(), "the table is purged"
+        lambda: plain_table.list_objects().keys() <= original_objects.keys(), "the table is deleted"
     )
     assert all(
         "hint" in key for key, _ in original_objects.items() - plain_table.list_objects().items()

@@ -196,7 +196,7 @@ def test_drop_keeps_the_files_of_a_direct_tag(cleaning_cluster: Cluster) -> None
     plain_table = find_plain_table(cleaning_cluster, table)
     plain_table.open().tags.create("direct", 1)
     table.post("drop")
-    # The first may be purged in the same round as the table.
+    # The first may be deleted in the same round as the table.
     wait_for_cleanup(cleaning_cluster)
     wait_for_cleanup(cleaning_cluster)
     assert plain_table.open("direct").to_table() == make_rows([1])

@@ -44,7 +44,7 @@ def test_drop_keeps_the_objects_of_a_registered_export(tmp_path: Path, is_read_o
         copy.wait_for_version(table.insert(make_rows([50])))
         wait_until(lambda: fence_path not in list_paths(copy), "cleanup deletes the fence")
         table.post("drop")
-        wait_until(lambda: list_paths(copy) <= original_paths, "the table is purged")
+        wait_until(lambda: list_paths(copy) <= original_paths, "the table is deleted")
 
         assert list_paths(copy) == original_paths
         assert sort_rows(copy.open().to_table()) == sort_rows(make_rows(range(1, 50)))

@@ -162,7 +162,7 @@ def test_stored_bucket_restores_whole_and_takes_writes(
 def test_deregistration_records_the_registered_tags_that_an_archive_lacks(
     expected: dict[str, Any], tmp_path: Path
 ) -> None:
-    """A purge needs the record. Without it, a tag file with a later time also counts as a fork."""
+    """A drop needs the record. Without it, a tag file with a later time also counts as a fork."""
     erase_catalog(tmp_path)
     with start_proxied_cluster(tmp_path, *SETTINGS) as (cluster, proxy):
         run_command(cluster, "restore")

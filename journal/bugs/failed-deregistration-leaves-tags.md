@@ -20,13 +20,13 @@ That fix missed a tag whose file the deregistration had deleted, as a model test
 | Copy the file beside the cleanup guard before its deletion | Chosen. The purge restores exactly those files, and whatever deletes the guard deletes the copies |
 
 A model testing that found three more faults. The copy's key held the tag's name, which made it too long for MinIO, and now holds
-a hash (`long_tag_blocks_purge`).
+a hash (`long_tag_blocks_deletion`).
 
 The other two came from [a restore](restore-loses-tag-files.md). Following up a lead on late requests found two more:
 
 | Case | Cause | Fix |
 |---|---|---|
-| `late_purge_restores_deleted_tag` | The purge created the file with a PUT, which could arrive again after Lance had deleted the tag | A multipart upload, as in a deregistration |
+| `late_request_restores_deleted_tag` | The purge created the file with a PUT, which could arrive again after Lance had deleted the tag | A multipart upload, as in a deregistration |
 | `recreated_tag_loses_metadata` | A second deregistration wrote the deleted file again without its times and metadata | The first copy is never replaced, and the purge adds its missing fields |
 
 A late PUT of a copy loses nothing: Lance ignores the file, and the next table of the directory has a higher id

@@ -12,6 +12,6 @@ registered are deleted conditionally, because Lance reuses their keys. A conditi
 file: the backup has the same contents, and so on S3 the same ETag. A copy that is made while the location is
 reserved can still lose a file, and is then refused.
 
-**Tests.** `tests/cases/retention/late_purge_deletes_next_table.py`.
+**Tests.** `tests/cases/retention/late_deletion_removes_next_table.py`.
 
 **Cost.** A registration lists `data/` and `_deletions/`.

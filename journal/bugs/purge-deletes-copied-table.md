@@ -9,6 +9,6 @@ whichever table.
 **Fix.** A manifest that is newer than the drop stops the purge, as a fork does. A data file counts as
 Pennon's by its name only if it was uploaded while this table was registered.
 
-**Tests.** `tests/cases/retention/purge_deletes_copied_table.py`.
+**Tests.** `tests/cases/retention/drop_deletes_copied_table.py`.
 
 **Cost.** If an export lands minutes after the drop of a registered table, its files are kept.

@@ -13,7 +13,14 @@ from ._errors import (
     PermissionDeniedError,
     UnavailableError,
 )
-from ._results import CommitResult, IndexInfo, PrefetchReport, TableDescription, VersionInfo
+from ._results import (
+    CommitResult,
+    IndexInfo,
+    PrefetchReport,
+    PurgeReport,
+    TableDescription,
+    VersionInfo,
+)
 from ._sync import Database, Snapshot, Table, connect
 
 __all__ = [
@@ -33,6 +40,7 @@ __all__ = [
     "PennonError",
     "PermissionDeniedError",
     "PrefetchReport",
+    "PurgeReport",
     "Snapshot",
     "Table",
     "TableDescription",

@@ -52,7 +52,14 @@ from ._requests import (
     prepare_connect,
     split_namespace,
 )
-from ._results import CommitResult, IndexInfo, PrefetchReport, TableDescription, VersionInfo
+from ._results import (
+    CommitResult,
+    IndexInfo,
+    PrefetchReport,
+    PurgeReport,
+    TableDescription,
+    VersionInfo,
+)
 from ._search import build_search_query
 from ._threads import LANCE_POOL, compute_deferred_job_deadline, is_process_exiting
 
@@ -276,6 +283,20 @@ class AsyncTable(TableBase):
         row whose time is null stays.
         """
         await self._prepare_ttl(column, ttl_s)
+
+    async def purge(self) -> PurgeReport:
+        """Erases the rows that were deleted or overwritten before the call from the store and from
+        every running node, and gives up all earlier versions. It needs the admin permission.
+
+        It fails while the table has a tag or a lease. After an error, call it again.
+        """
+        report = json.loads(await self._table.purge())
+        first_version, last_version = report["expired_versions"] or (1, 0)
+        return PurgeReport(
+            report["first_retained_version"],
+            range(first_version, last_version + 1),
+            report["down_node_ids"],
+        )
 
     async def add_columns(
         self, schema: pa.Schema | pa.Field, *, transaction_id: str | None = None

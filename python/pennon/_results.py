@@ -54,6 +54,15 @@ class IndexInfo:
 
 
 @dataclass(frozen=True)
+class PurgeReport:
+    first_retained_version: int
+    expired_versions: range
+    """The versions that were readable before the call and no longer are."""
+    down_node_ids: list[int]
+    """The nodes whose disks may still hold the rows. Each erases them when it returns."""
+
+
+@dataclass(frozen=True)
 class PrefetchReport:
     version: int
     files: list[dict[str, Any]]

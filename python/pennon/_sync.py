@@ -163,6 +163,7 @@ class Table(_Wrapper[AsyncTable]):
     update = _derive_blocking_method(AsyncTable.update)
     increment = _derive_blocking_method(AsyncTable.increment)
     delete = _derive_blocking_method(AsyncTable.delete)
+    purge = _derive_blocking_method(AsyncTable.purge)
     set_ttl = _derive_blocking_method(AsyncTable.set_ttl)
     add_columns = _derive_blocking_method(AsyncTable.add_columns)
     commit = _derive_blocking_method(AsyncTable.commit)

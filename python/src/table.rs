@@ -148,6 +148,10 @@ impl Table {
         self.0.prepare_call(|table| async move { encode_json(&table.set_ttl(ttl).await?) })
     }
 
+    fn purge(&self) -> PyResult<Call> {
+        self.0.prepare_call(|table| async move { encode_json(&table.purge().await?) })
+    }
+
     fn commit_transaction(
         &self,
         transaction: String,

@@ -1,6 +1,7 @@
 //! The cache's public operations.
 
 mod admission;
+mod erasure;
 mod inserts;
 mod loads;
 mod promotion;

@@ -566,6 +566,24 @@ impl CatalogClient {
         send_query!(self, TableStatus { table_id })
     }
 
+    /// Fails if the catalog would now refuse to start a purge of the table.
+    pub async fn check_purge(&self, table_id: TableId) -> Result<()> {
+        send_query!(self, PurgeCheck { table_id })
+    }
+
+    pub async fn get_purge_progress(
+        &self,
+        table_id: TableId,
+    ) -> Result<pennon_proto::catalog::PurgeProgress> {
+        send_query!(self, PurgeProgress { table_id })
+    }
+
+    /// As [`Self::execute`], for the lease of a background job, which a purge may end.
+    pub async fn acquire_revocable_lease(&self, command: Command) -> Result<CommandResult> {
+        let options = CommandOptions { is_revocable: true, ..Default::default() };
+        self.execute_with_options(self.new_transaction_id(), command, options).await
+    }
+
     /// Fails if the catalog would now refuse to register such a table.
     pub async fn check_registration(
         &self,

@@ -208,6 +208,26 @@ impl ObjectWriter {
         Ok(address)
     }
 
+    /// Writes the deltas after `version`, if there are any.
+    async fn write_segment(
+        &mut self,
+        history: &pennon_core::TableHistory,
+        version: Version,
+    ) -> Result<Option<Segment>> {
+        let (head, deltas) = (history.get_head(), history.list_serializable_deltas(version));
+        if deltas.is_empty() {
+            return Ok(None);
+        }
+        let (address, mut info_bytes) = (self.write_block(&deltas).await?, 0);
+        if address.size_bytes >= MIN_SUMMARIZED_DELTA_BYTES * deltas.len() as u64 {
+            let deltas = history.iter_deltas_after(version);
+            let infos = Vec::from_iter(deltas.map(|delta| VersionInfo::from(&*delta)));
+            info_bytes = self.write_block(&infos).await?.size_bytes;
+        }
+        let (last_version, last_timestamp_ms) = (head.version, head.timestamp_ms);
+        Ok(Some(Segment { info_bytes, address, last_version, last_timestamp_ms }))
+    }
+
     async fn close_span(&mut self, span: &Span, last_timestamp_ms: u64) -> Result<ClosedSpan> {
         Ok(ClosedSpan {
             address: self.write_block(span).await?,
@@ -247,6 +267,7 @@ impl TablePlan {
     fn has_work(&self) -> bool {
         self.table.archive.get_last_version() < self.table.get_version()
             || self.expired_span_count > 0
+            || self.table.needs_new_archive()
             || self.is_span_too_old
             || self.has_unpinned_excerpt()
     }
@@ -260,6 +281,9 @@ impl TablePlan {
         reader: &ArchiveReader,
         writer: &mut ObjectWriter,
     ) -> Result<TableUpdate> {
+        if self.table.needs_new_archive() {
+            return self.write_new_archive(reader, writer).await;
+        }
         let mut update = TableUpdate {
             table_id: self.table.history.get_head().table_id,
             expired_span_count: self.expired_span_count,
@@ -286,6 +310,35 @@ impl TablePlan {
         Ok(update)
     }
 
+    /// After a purge: writes all that is retained again, so that no earlier block is needed.
+    async fn write_new_archive(
+        &self,
+        reader: &ArchiveReader,
+        writer: &mut ObjectWriter,
+    ) -> Result<TableUpdate> {
+        let (table, first_version) = (&self.table, self.table.history.get_oldest_version());
+        let mut excerpts = OrdMap::new();
+        for (&version, _) in table.pins.range(..first_version) {
+            let checkpoint = reader.load_checkpoint(table, version).await?;
+            excerpts.insert(version, writer.write_block(&checkpoint).await?);
+        }
+        let state = table.history.get_oldest_state().clone();
+        let delta = match reader.load_delta(table, first_version).await {
+            // A recovery has added the version.
+            Err(error) if error.kind == pennon_core::ErrorKind::VersionNotFound => None,
+            delta => delta?,
+        };
+        let checkpoint = writer.write_block(&Checkpoint { state, delta }).await?;
+        let segments = Vec::from_iter(writer.write_segment(&table.history, first_version).await?);
+        Ok(TableUpdate {
+            table_id: table.history.get_head().table_id,
+            purged_version: Some(table.retention.purged_version),
+            new_span: Some(Span { checkpoint, first_version, segments }),
+            excerpts: Some(excerpts),
+            ..TableUpdate::default()
+        })
+    }
+
     async fn write_deltas(
         &self,
         update: &mut TableUpdate,
@@ -294,22 +347,7 @@ impl TablePlan {
     ) -> Result<()> {
         let (history, archive) = (&self.table.history, &self.table.archive);
         let head = history.get_head();
-        let deltas = history.list_serializable_deltas(archive.get_last_version());
-        if !deltas.is_empty() {
-            let address = writer.write_block(&deltas).await?;
-            let mut info_bytes = 0;
-            if address.size_bytes >= MIN_SUMMARIZED_DELTA_BYTES * deltas.len() as u64 {
-                let deltas = history.iter_deltas_after(archive.get_last_version());
-                let infos = Vec::from_iter(deltas.map(|delta| VersionInfo::from(&*delta)));
-                info_bytes = writer.write_block(&infos).await?.size_bytes;
-            }
-            update.segment = Some(Segment {
-                info_bytes,
-                address,
-                last_version: head.version,
-                last_timestamp_ms: head.timestamp_ms,
-            });
-        }
+        update.segment = writer.write_segment(history, archive.get_last_version()).await?;
         let state = history.get_oldest_state();
         let Some(open_span) =
             archive.open_span.as_ref().filter(|span| span.get_last_version() >= state.version)

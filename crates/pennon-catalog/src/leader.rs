@@ -305,6 +305,7 @@ impl Leader {
             api_key_hash: options.api_key_hash,
             deadline_ms: options.deadline_ms,
             inheritance: options.inheritance,
+            is_revocable: options.is_revocable,
             named_table: options.named_table.clone().map(Box::new),
         };
         if let Command::RegisterTable(registration) = &command {

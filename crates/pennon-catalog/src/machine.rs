@@ -153,6 +153,7 @@ impl StateMachine for Machine {
             .unwrap_or_else(|cause| panic!("cannot apply log entry {index}: {cause}"));
         let mut state = self.0.state.lock();
         state.start_entry(*version);
+        state.entry_index = index;
         *self.0.cluster_version.lock() = state.get_cluster_version();
         let outputs = state.apply_records(records);
         let events = state.take_events();

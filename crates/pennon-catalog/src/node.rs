@@ -78,6 +78,8 @@ struct NodeState {
     period_started: Notify,
     /// The reason why a task has ended.
     failure: SetOnce<Error>,
+    /// Set once the node has caught up, and has erased what was purged while it was down.
+    has_erased_log: SetOnce<()>,
 }
 
 impl NodeState {
@@ -121,6 +123,11 @@ impl NodeState {
             let clock_ms = self.context.replica.state.lock().floors.clock_ms;
             self.context.replica.history_transfers.remove_idle_transfers();
             self.context.catalog_clock.observe_committed_time(clock_ms);
+            let has_caught_up = self.context.raft.is_ready();
+            let end_index = self.context.replica.state.lock().erased_log_end_index;
+            if self.context.raft.erase_log_before(end_index) && has_caught_up {
+                let _ = self.has_erased_log.set(());
+            }
             metrics::gauge!("pennon_ready").set(u8::from(self.is_ready()));
             metrics::gauge!("pennon_catalog_ownership_lease_seconds")
                 .set(self.context.bucket.get_remaining_lease());
@@ -188,6 +195,7 @@ impl NodeState {
         let has_leader = raft.watch_leadership().borrow().leader.is_some();
         has_leader
             && raft.is_ready()
+            && self.has_erased_log.initialized()
             && self.context.bucket.is_shared()
             && !needs_recovery(&self.context)
             && !self.failure.initialized()
@@ -392,9 +400,14 @@ impl CatalogNode {
             relay_plan: Default::default(),
             log_check: Default::default(),
         });
-        let (leader, period_started, failure) = Default::default();
-        let state =
-            Arc::new(NodeState { context: context.clone(), leader, period_started, failure });
+        let (leader, period_started, failure, has_erased_log) = Default::default();
+        let state = Arc::new(NodeState {
+            context: context.clone(),
+            leader,
+            period_started,
+            failure,
+            has_erased_log,
+        });
         let node = state.clone();
         let bucket_guard =
             async move { guard_bucket(&node.context, &*network, || node.leader.load_full()).await };
@@ -524,6 +537,9 @@ impl Handler for CatalogNode {
                 let read = async move { read_own_archive_end(&context, known_id).await };
                 encode_message(&self.read_store(read).await?)
             }
+            method::CHECK_LOG_ERASURE => encode_message(
+                &context.raft.erase_log_before(self.state.decode_member_request(&body)?),
+            ),
             method::GET_RELEASE => {
                 self.state.decode_member_request::<()>(&body)?;
                 encode_message(&Release::get_current())

@@ -2,15 +2,19 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use futures::future::join_all;
 use pennon_core::{
     ErrorKind, HistoryPart, Result, TableHistory, TableId, TableInfo, TableState, TransactionId,
     Version, ensure, error,
 };
-use pennon_proto::catalog::{BoundedDelta, Query, QueryResult, VersionInfo, VersionRange};
+use pennon_proto::catalog::{
+    BoundedDelta, PurgeProgress, Query, QueryResult, VersionInfo, VersionRange, method,
+};
 
 use crate::{
     archive::ArchiveReader,
     cleanup::find_foreign_ref_of_table,
+    config::MEMBER_REQUEST_TIMEOUT,
     context::Context,
     recovery::import::list_unused_locations,
     renumbering::list_dropped_indices,
@@ -122,6 +126,12 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             let versions = state.get_table(table_id)?.protected_objects.keys();
             QueryResult::UnfinishedExports(versions.copied().collect())
         }
+        Query::PurgeCheck { table_id } => QueryResult::PurgeCheck(
+            context.replica.state.lock().check_purge(table_id, Version(u64::MAX))?,
+        ),
+        Query::PurgeProgress { table_id } => {
+            QueryResult::PurgeProgress(Box::pin(read_purge_progress(context, table_id)).await?)
+        }
         Query::ForeignRef { table_id } => {
             QueryResult::ForeignRef(find_foreign_ref_of_table(context, table_id).await?)
         }
@@ -180,6 +190,32 @@ pub(crate) async fn load_retained_state(
         false => context.run_blocking(move || history.get_state(version)).await?,
     };
     Ok(state.expect("the history holds the version"))
+}
+
+async fn read_purge_progress(context: &Context, table_id: TableId) -> Result<PurgeProgress> {
+    let (record, end_index) = {
+        let state = context.replica.state.lock();
+        (state.get_table(table_id)?.purge.clone().unwrap_or_default(), state.erased_log_end_index)
+    };
+    let (erased_version, error) = (record.erased_version, record.error);
+    let mut progress = PurgeProgress { erased_version, error, ..Default::default() };
+    if !context.raft.erase_log_before(end_index) {
+        progress.pending_node_ids.push(context.config.node_id);
+    }
+    let check_member = |(node_id, address): (_, String)| async move {
+        let (method, timeout) = (method::CHECK_LOG_ERASURE, MEMBER_REQUEST_TIMEOUT);
+        (node_id, context.call_member(node_id, &address, method, end_index, timeout).await)
+    };
+    for (node_id, result) in
+        join_all(context.list_other_members().into_iter().map(check_member)).await
+    {
+        match result {
+            Ok(true) => {}
+            Ok(false) => progress.pending_node_ids.push(node_id),
+            Err(_) => progress.silent_node_ids.push(node_id),
+        }
+    }
+    Ok(progress)
 }
 
 async fn count_deleted_rows(

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use pennon_core::{
     CommitResult, Error, ErrorKind, Result, RowTtl, TransactionId, Version, ensure, error,
 };
+use pennon_proto::admin::{AdminRequest, PurgeReport};
 use pennon_proto::catalog::Command;
 use pennon_proto::service::{
     CommitTransactionRequest, RowSelector, UploadTarget, WriteOperation, WriteRequest, method,
@@ -86,6 +87,21 @@ impl Table {
     /// Has each row deleted [`RowTtl::ttl_s`] after the time in its column. `None` ends that.
     pub async fn set_ttl(&self, ttl: Option<RowTtl>) -> Result<()> {
         self.client.execute(Command::SetRowTtl { table_id: self.get_id(), ttl }).await.map(drop)
+    }
+
+    /// Returns once the rows that were deleted or overwritten before the call are gone from the store and
+    /// from every running node. It gives up all earlier versions, and needs the admin permission.
+    ///
+    /// It may take long, and has no timeout of its own. After an error or a cancellation, call it again.
+    pub async fn purge(&self) -> Result<PurgeReport> {
+        let message = AdminRequest::Purge { table_id: self.get_id(), purge_id: rand::random() };
+        loop {
+            let request = Request::new_write(&self.client.router, method::ADMINISTER, &message)?;
+            if let Some(report) = self.send_to_first_shard::<Option<PurgeReport>>(request).await? {
+                self.record_version(report.first_retained_version);
+                return Ok(report);
+            }
+        }
     }
 
     /// Adds nullable columns, whose values are null. Other writers need not know them.

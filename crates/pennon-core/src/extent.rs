@@ -8,6 +8,32 @@ pub const TARGET_EXTENT_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ExtentKey(pub u128);
 
+/// The highest 32 bits of an [`ExtentKey`], which are a hash of its table's id. They let a purge find
+/// every extent of a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ExtentOwner(u32);
+
+impl From<crate::TableId> for ExtentOwner {
+    fn from(table_id: crate::TableId) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(&table_id.0.to_le_bytes()) as u32)
+    }
+}
+
+impl ExtentKey {
+    const HASH_BITS: u32 = 96;
+
+    /// Keeps the lowest 96 bits of `hash`.
+    #[inline]
+    pub fn new(owner: ExtentOwner, hash: u128) -> Self {
+        Self(u128::from(owner.0) << Self::HASH_BITS | hash & ((1 << Self::HASH_BITS) - 1))
+    }
+
+    #[inline]
+    pub fn get_owner(self) -> ExtentOwner {
+        ExtentOwner((self.0 >> Self::HASH_BITS) as u32)
+    }
+}
+
 /// Starts loading the cache line at `address`, which need not be valid.
 #[inline]
 pub fn prefetch_line<T>(address: *const T) {

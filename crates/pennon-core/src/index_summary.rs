@@ -21,6 +21,10 @@ pub struct IndexRequest {
     pub vector_options: VectorIndexOptions,
     #[serde(default)]
     pub text_options: TextIndexOptions,
+    /// Builds the existing index again from the live rows, with the type and the options that it has.
+    /// `index_type` is then that of its [`IndexSummary`].
+    #[serde(default)]
+    pub is_rebuild: bool,
 }
 
 /// The fields have the names and the defaults of pylance's `create_index`.
@@ -74,7 +78,7 @@ impl IndexRequest {
         }
         let (index_type, is_vector_index) = (self.index_type.as_str(), self.is_vector_index());
         ensure!(
-            is_vector_index || SCALAR_INDEX_TYPES.contains(&index_type),
+            self.is_rebuild || is_vector_index || SCALAR_INDEX_TYPES.contains(&index_type),
             InvalidInput,
             "index_type {index_type:?} is not one of {VECTOR_INDEX_TYPES:?} and {SCALAR_INDEX_TYPES:?}"
         );

@@ -83,6 +83,19 @@ pub struct TableInfo {
     /// or registration. Format version 5 did not keep it.
     #[serde(default)]
     pub tracks_row_id_reuse: bool,
+    #[serde(default)]
+    pub purge: Option<Box<PurgeState>>,
+}
+
+/// What the purges of a table have given up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeState {
+    /// No earlier version can be read.
+    pub first_version: Version,
+    /// No retained version has a file in a shared object with an earlier upload epoch.
+    pub upload_floor_ms: u64,
+    /// The value of [`ClusterMetadata::last_purge_ms`] after the table's last purge, or 0.
+    pub finished_at_ms: u64,
 }
 
 /// The table's primary deletes each row `ttl_s` after the time in its `column`.
@@ -190,6 +203,9 @@ pub struct ClusterMetadata {
     pub former_head_versions: OrdMap<TableId, Version>,
     /// Of the tables whose epoch has advanced.
     pub name_epochs: OrdMap<TableId, NameEpoch>,
+    /// Rises whenever the catalog has finished a purge in the store. Each cache node then erases its pages.
+    #[serde(default)]
+    pub last_purge_ms: u64,
 }
 
 impl ClusterMetadata {

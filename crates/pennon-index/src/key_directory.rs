@@ -44,7 +44,8 @@ impl KeyDirectory {
     fn new(runs: &[KeyRun]) -> Self {
         assert!(runs.len() <= MAX_RUN_COUNT, "a directory cannot name {} runs", runs.len());
         let run_keys: Vec<_> = runs.iter().map(|run| run.extent_key.0).collect();
-        let ExtentKey(first_key) = compute_extent_key(&("key directory", &run_keys));
+        let owner = runs.first().map(|run| run.extent_key).unwrap_or_default().get_owner();
+        let ExtentKey(first_key) = compute_extent_key(owner, &("key directory", &run_keys));
         let row_count = runs.iter().map(KeyRun::get_key_count).sum();
         let slice_index = runs.first().and_then(|run| Some(run.slice?.get_index() as u8));
         Self { first_key, row_count, run_keys, slice_index, integer_bounds: (i64::MAX, i64::MIN) }
@@ -63,7 +64,7 @@ impl KeyDirectory {
 
     /// Where the cache holds the list of a table's directories. Any earlier list is valid too.
     pub fn get_list_key(table_id: TableId) -> ExtentKey {
-        compute_extent_key(&("key directories 2", KEY_PAGE_FORMAT, table_id))
+        compute_extent_key(table_id, &("key directories 2", KEY_PAGE_FORMAT, table_id))
     }
 
     pub fn iter_extent_keys(&self) -> impl Iterator<Item = ExtentKey> + use<> {

@@ -10,7 +10,10 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use pennon_core::{ExtentKey, Fragment, KeySlice, KeySlices, TableId};
 
-use crate::{KeyDigest, RecordAddress, compute_extent_key, layout::derive_extent_key};
+use crate::{
+    KeyDigest, RecordAddress, compute_extent_key,
+    layout::{derive_extent_key, move_extent_key},
+};
 
 /// Part of every key. Change it with the format of a run, a directory or a digest.
 pub(crate) const KEY_PAGE_FORMAT: &[u8] = b"pennon key pages 1";
@@ -62,9 +65,9 @@ impl KeyRun {
         let row_count = fragment.physical_row_count;
         let identity = (KEY_PAGE_FORMAT, table_id, row_count, column_id);
         let (ExtentKey(first_key), max_row_count, key_step) = match slice {
-            None => (compute_extent_key(&identity), MAX_RUN_ROW_COUNT, 1),
+            None => (compute_extent_key(table_id, &identity), MAX_RUN_ROW_COUNT, 1),
             Some(_) => (
-                compute_extent_key(&("key slices", identity)),
+                compute_extent_key(table_id, &("key slices", identity)),
                 MAX_SLICED_RUN_ROW_COUNT,
                 KeySlice::COUNT as u32,
             ),
@@ -84,10 +87,9 @@ impl KeyRun {
 
     /// The run of `slice` for the rows of this sliced run.
     pub fn select_slice(&self, slice: KeySlice) -> Self {
-        let get_distance = |slice: KeySlice| derive_extent_key(0, slice.get_index() as u32).0;
         let own_slice = self.slice.expect("a whole run has no other slices");
-        let first_key = self.extent_key.0.wrapping_sub(get_distance(own_slice));
-        let extent_key = ExtentKey(first_key.wrapping_add(get_distance(slice)));
+        let distance = slice.get_index() as i64 - own_slice.get_index() as i64;
+        let extent_key = move_extent_key(self.extent_key, distance);
         Self { extent_key, slice: Some(slice), ..self.clone() }
     }
 

@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use pennon_core::{
-    DataFile, ExtentKey, Fragment, TARGET_EXTENT_BYTES, TableId, strip_key_sequence,
+    DataFile, ExtentKey, ExtentOwner, Fragment, TARGET_EXTENT_BYTES, TableId, strip_key_sequence,
 };
 use serde::Serialize;
 use smallvec::SmallVec;
@@ -54,16 +54,23 @@ fn get_rows_per_extent(size_bytes: u64, row_count: u32) -> u32 {
 
 /// The key of the extent that `identity` describes, which starts with a tag for the kind of extent.
 /// The hash is cryptographic, because all tenants share the cache and choose parts of identities.
-pub fn compute_extent_key(identity: &impl Serialize) -> ExtentKey {
+pub fn compute_extent_key(owner: impl Into<ExtentOwner>, identity: &impl Serialize) -> ExtentKey {
     let encoded = postcard::to_extend(identity, SmallVec::<[u8; 256]>::new());
     let hash = blake3::hash(&encoded.expect("an identity consists of strings and integers"));
-    ExtentKey(u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]))
+    ExtentKey::new(owner.into(), u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]))
 }
 
 /// The key of one of a series of extents, whose identity has the hash `first_key`.
 #[inline]
 pub(crate) fn derive_extent_key(first_key: u128, extent_index: u32) -> ExtentKey {
-    ExtentKey(first_key.wrapping_add(EXTENT_KEY_STEP.wrapping_mul(extent_index.into())))
+    move_extent_key(ExtentKey(first_key), extent_index.into())
+}
+
+/// The key of the extent that is `distance` after `key` in its series.
+#[inline]
+pub(crate) fn move_extent_key(key: ExtentKey, distance: i64) -> ExtentKey {
+    let hash = key.0.wrapping_add(EXTENT_KEY_STEP.wrapping_mul(distance as u128));
+    ExtentKey::new(key.get_owner(), hash)
 }
 
 /// Maps the offsets of one fragment to records.
@@ -93,8 +100,10 @@ impl PageLayout {
             .collect();
         let size_bytes = files.iter().map(|file| file.0).sum();
         let extent_bits = get_rows_per_extent(size_bytes, row_count).ilog2();
-        let ExtentKey(hash) =
-            compute_extent_key(&(ROW_PAGE_FORMAT, table_id, layout_hash, row_count, &files[..]));
+        let ExtentKey(hash) = compute_extent_key(
+            table_id,
+            &(ROW_PAGE_FORMAT, table_id, layout_hash, row_count, &files[..]),
+        );
         Self { first_key: [(hash >> 64) as u64, hash as u64], extent_bits }
     }
 

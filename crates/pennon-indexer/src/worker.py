@@ -19,9 +19,39 @@ CACHE_BYTES = 256 << 20
 Json = dict[str, Any]
 
 
+def describe_vector_index(
+    dataset: lance.LanceDataset, name: str, details: Json
+) -> tuple[str, Json]:
+    """The type and the options of an index. Those of old releases have no details."""
+    statistics = dataset.stats.index_stats(name)
+    options = {
+        "metric": details.get("metric_type") or statistics["indices"][0]["metric_type"],
+        "target_partition_size": details.get("target_partition_size"),
+        "m": details.get("hnsw", {}).get("max_connections"),
+        "ef_construction": details.get("hnsw", {}).get("construction_ef"),
+        "num_bits": details.get("compression", {}).get("num_bits"),
+        "num_sub_vectors": details.get("compression", {}).get("num_sub_vectors"),
+    }
+    return statistics["index_type"], options
+
+
+def describe_index(dataset: lance.LanceDataset, name: str) -> tuple[str, Json]:
+    """The type and the options with which an existing index was built."""
+    [index] = [it for it in dataset.describe_indices() if it.name == name]
+    if index.type_url.endswith("VectorIndexDetails"):
+        return describe_vector_index(dataset, name, index.details)
+    index_type = index.index_type.upper().replace("LABELLIST", "LABEL_LIST")
+    options = dict(index.details) if index_type == "INVERTED" else {}
+    if granularity := options.get("document_granularity"):
+        options["document_granularity"] = lance.query.DocumentGranularity(granularity)
+    return index_type, options
+
+
 def create_index(dataset: lance.LanceDataset, name: str, request: Json) -> None:
     column, index_type = request["column"], request["index_type"]
     options = {**request["vector_options"], **request["text_options"]}
+    if request["is_rebuild"]:
+        index_type, options = describe_index(dataset, name)
     options = {key: value for key, value in options.items() if value is not None}
     if not index_type.startswith("IVF_"):
         dataset.create_scalar_index(column, index_type, name=name, replace=True, **options)

@@ -188,7 +188,9 @@ pub fn build_index_request_commit(
         "the name of an index must have 1 to {MAX_NAME_BYTES} bytes, and not start with __lance"
     );
     let schema = decode_schema(&parent.definition)?;
-    check_column(&schema, &request)?;
+    if !request.is_rebuild {
+        check_column(&schema, &request)?;
+    }
     let summaries = summarize_indexes(parent)?;
     match summaries.iter().find(|summary| summary.name == name) {
         Some(summary) if summary.request.as_ref() == Some(&request) => return Ok(None),

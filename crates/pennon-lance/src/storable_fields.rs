@@ -104,6 +104,17 @@ impl TableSchema {
         !self.file_layout.omittable_fields.is_empty()
     }
 
+    /// Whether the files of `fragment` may hold values that none of its physical rows has: those of a
+    /// dropped or replaced column, or the entries of a dictionary that other rows used.
+    pub fn may_hold_unused_values(&self, fragment: &Fragment) -> bool {
+        let is_unused = |id: &i32| {
+            let field = self.manifest.schema.field_by_id(*id);
+            field.is_none_or(|field| field.logical_type.to_string().starts_with("dict:"))
+        };
+        let mut files = fragment.files.iter().map(|file| decode_file_message(&file.lance_metadata));
+        files.any(|file| file.map_or(true, |file| file.fields.iter().any(is_unused)))
+    }
+
     /// The argument of [`Self::omit_fields`] for the rows of `fragment`. Fragments with different
     /// results cannot be merged into one file.
     pub fn list_omitted_field_ids(&self, fragment: &Fragment) -> Vec<i32> {

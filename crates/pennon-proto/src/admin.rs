@@ -62,12 +62,25 @@ pub enum AdminRequest {
     Indexing(crate::indexing::IndexingRequest),
     /// [`NodeActivity`], over the next second.
     MeasureActivity,
+    /// `Option<PurgeReport>`: `None` while the purge runs. The first request with `purge_id` starts it,
+    /// and it stops when no repeat has asked for it for a minute.
+    Purge { table_id: TableId, purge_id: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSummary {
     pub info: TableInfo,
     pub placement: TablePlacement,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeReport {
+    /// Every earlier version is gone.
+    pub first_retained_version: pennon_core::Version,
+    /// The first and the last of the versions that were readable before the call and no longer are.
+    pub expired_versions: Option<(pennon_core::Version, pennon_core::Version)>,
+    /// The cache and catalog nodes that are down. Each erases its disk when it returns.
+    pub down_node_ids: Vec<NodeId>,
 }
 
 /// Background work of a cache node that keeps failing.

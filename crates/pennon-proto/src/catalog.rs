@@ -76,6 +76,8 @@ pub mod method {
     pub const PREPARE_RELAY: u8 = 165;
     /// The request of `GET_CONTACTS`, to the node's `Release`.
     pub const GET_RELEASE: u8 = 190;
+    /// The request of `GET_CONTACTS` and a log index, to whether the node has erased its log up to it.
+    pub const CHECK_LOG_ERASURE: u8 = 191;
 }
 
 /// Returns the Unix time in milliseconds. The simulation injects its own.
@@ -254,6 +256,13 @@ pub enum Query {
         node_id: NodeId,
         since_ms: u64,
     },
+    /// Fails as [`Command::StartPurge`] would.
+    PurgeCheck {
+        table_id: TableId,
+    },
+    PurgeProgress {
+        table_id: TableId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -279,6 +288,20 @@ pub enum QueryResult {
     SmallTableHeads(Vec<pennon_core::TableHistory>),
     HistoryPart(HistoryPart),
     ChangedTables(Vec<TableId>),
+    PurgeCheck(()),
+    PurgeProgress(PurgeProgress),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeProgress {
+    /// The store holds nothing that only earlier versions need.
+    pub erased_version: Version,
+    /// The catalog nodes whose log or snapshot may still hold the keys of those versions.
+    pub pending_node_ids: Vec<NodeId>,
+    /// The catalog nodes that do not answer.
+    pub silent_node_ids: Vec<NodeId>,
+    /// Why the leader has given up the table's last purge.
+    pub error: Option<Error>,
 }
 
 /// The answer to a read of a delta of at most `max_bytes`, by [`Delta::get_size_bytes`].

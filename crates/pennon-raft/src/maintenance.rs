@@ -56,10 +56,13 @@ async fn compact_log(node: &NodeState, raft: &Raft) -> Result<(), Fatal<Types>> 
     let addresses = node.get_addresses();
     let rank = addresses.range(..node.get_id()).count() as u64;
     let delay_bytes = interval_bytes * rank / (2 * addresses.len().max(1) as u64);
-    if new_bytes >= interval_bytes + delay_bytes {
+    let erased_index = node.log.erasure.find_required_index();
+    let is_erasure_applied = erased_index.is_some_and(|index| index < last_applied.next_index());
+    let covered_index = erased_index.filter(|index| *index < snapshot_log_id.next_index());
+    if new_bytes >= interval_bytes + delay_bytes || is_erasure_applied && covered_index.is_none() {
         raft.trigger().snapshot().await?;
     }
-    if let Some(index) = purge_index {
+    if let Some(index) = purge_index.max(covered_index) {
         raft.trigger().purge_log(index).await?;
     }
     Ok(())

@@ -26,6 +26,7 @@ use crate::{
         export::{self, Exporter},
         placement::{self, Placer, drain_tables, join_cluster, wait_until_warm},
         prefetch::{Prefetcher, warm_commit},
+        purge::{CacheEraser, Purger},
         register::Registrar,
         row_expiry::RowExpiry,
         row_ids::RowIdAssigner,
@@ -91,7 +92,10 @@ async fn run_node(
         let memory = runtime.memory.clone();
         let run_budget = move || memory.clone().run(is_only_node_in_process);
         tasks.spawn(runtime.failures.clone().supervise("memory", run_budget));
-        let join = join_cluster(cluster, config.drain_timeout_s);
+        let join = async {
+            join_cluster(cluster, config.drain_timeout_s).await;
+            services.purger.cache_eraser.erase_missed_purges().await;
+        };
         if shutdown.run_until_cancelled(join).await.is_some() {
             node.start_jobs(&mut tasks);
             tracing::info!(
@@ -256,6 +260,9 @@ impl Node {
             tables.clone(),
             fetcher.clone(),
         );
+        let cache_eraser = CacheEraser::new(&config, tables.clone());
+        let purger =
+            Purger::new(compactor.clone(), exporter.clone(), committer.clone(), cache_eraser);
         let feed = feed_receiver.attach_registry(tables.clone());
         let services = Arc::new(Services {
             authorizer: Authorizer::new(cluster.clone(), config.list_root_api_keys()),
@@ -273,6 +280,7 @@ impl Node {
             files,
             committer,
             prefetcher,
+            purger,
             registrar,
         });
         Ok(Self {
@@ -339,6 +347,8 @@ impl Node {
             writer: self.services.writer.clone(),
         });
         start_job("row expiry", background, Box::new(move || expiry.clone().run().boxed()));
+        let eraser = self.services.purger.cache_eraser.clone();
+        start_job("cache erasure", background, Box::new(move || eraser.clone().run().boxed()));
         start_job("export", background, Box::new(move || export::run(exporter.clone()).boxed()));
     }
 }

@@ -116,6 +116,7 @@ impl TestNode {
             may_repeat_versions: false,
             row_ttl: None,
             tracks_row_id_reuse: true,
+            purge: None,
             tags: Default::default(),
             properties: Default::default(),
         };

@@ -64,7 +64,7 @@ async fn measure_uploads(node_count: usize, commits_per_s: f64, mode: &'static s
                 "one PUT each" => {
                     node.1.put(&index.to_string(), data, Priority::Demand).await.unwrap()
                 }
-                _ => drop(node.0.upload(data).await.unwrap()),
+                _ => drop(node.0.upload(Default::default(), data).await.unwrap()),
             }
             started_at.elapsed().as_secs_f64() * 1e3
         }));

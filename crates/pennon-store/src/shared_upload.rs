@@ -14,14 +14,17 @@ use bytes::Bytes;
 use futures::FutureExt;
 use object_store::{PutMode, PutPayload};
 use pennon_core::layout::{SHARED_OBJECT_PREFIX, get_shared_object_key};
-use pennon_core::{Result, SharedObjectId, error};
+use pennon_core::{Result, RunningTasks, SharedObjectId, TaskGuard, error};
 use pennon_transport::catch_panic;
 use tokio::runtime::{self, Handle};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::prefix_limits::RequestPermit;
-use crate::{Priority, Store};
+use crate::{
+    Priority, Store,
+    shared_trailer::{FileOwner, encode_trailer},
+};
 
 const MAX_QUEUED_FILE_COUNT: usize = 16_384;
 /// This many waiting bytes are sent at once: a larger body would add milliseconds to its commits.
@@ -75,6 +78,7 @@ impl Group {
 
 #[derive(Clone)]
 struct PendingFile {
+    owner: FileOwner,
     data: Bytes,
     /// Gets one result for each copy.
     results: mpsc::Sender<Result<(SharedObjectId, u64)>>,
@@ -85,6 +89,7 @@ pub struct SharedUploader {
     runtime_id: runtime::Id,
     upload_timeout: Duration,
     node_count: Arc<AtomicUsize>,
+    running_puts: RunningTasks<()>,
 }
 
 impl SharedUploader {
@@ -101,7 +106,9 @@ impl SharedUploader {
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_FILE_COUNT);
         let upload_timeout = Duration::from_millis(store.config.retry_timeout_ms) * 2;
         let node_count = Arc::new(AtomicUsize::new(1));
+        let running_puts = RunningTasks::default();
         let dispatcher = Dispatcher {
+            running_puts: running_puts.clone(),
             store,
             clock,
             queue: receiver,
@@ -110,7 +117,13 @@ impl SharedUploader {
             refilled_at: Instant::now(),
         };
         tokio::spawn(dispatcher.supervise_dispatch());
-        Self { queue, runtime_id: Handle::current().id(), upload_timeout, node_count }
+        Self { queue, runtime_id: Handle::current().id(), upload_timeout, node_count, running_puts }
+    }
+
+    /// Returns a check of whether the PUTs that are in flight now have ended. That of a losing copy
+    /// outlasts its upload.
+    pub fn watch_puts(&self) -> impl Fn() -> bool + use<> {
+        self.running_puts.watch_tasks(())
     }
 
     /// Sets the number of nodes that share `cluster_shared_puts_per_s`.
@@ -130,11 +143,13 @@ impl SharedUploader {
     }
 
     /// Returns the object and the offset of `data` in it, once the store has confirmed the object.
-    pub async fn upload(&self, data: Bytes) -> Result<(SharedObjectId, u64)> {
+    pub async fn upload(&self, owner: FileOwner, data: Bytes) -> Result<(SharedObjectId, u64)> {
         let (sender, mut results) = mpsc::channel(2);
-        self.queue.try_send(Member::File(PendingFile { data, results: sender })).map_err(|_| {
-            error!(Overloaded, "{MAX_QUEUED_FILE_COUNT} files are waiting for the object store")
-        })?;
+        self.queue.try_send(Member::File(PendingFile { owner, data, results: sender })).map_err(
+            |_| {
+                error!(Overloaded, "{MAX_QUEUED_FILE_COUNT} files are waiting for the object store")
+            },
+        )?;
         let error = error!(
             Unavailable,
             "the object store confirmed no upload within {:?}", self.upload_timeout
@@ -159,6 +174,7 @@ struct Dispatcher {
     node_count: Arc<AtomicUsize>,
     tokens: f64,
     refilled_at: Instant,
+    running_puts: RunningTasks<()>,
 }
 
 impl Dispatcher {
@@ -230,9 +246,11 @@ impl Dispatcher {
                     object_id,
                     files.clone(),
                     spare_permit,
+                    self.running_puts.start_task(()),
                 ));
             }
-            tokio::spawn(put_object(self.store.clone(), object_id, files, permit));
+            let guard = self.running_puts.start_task(());
+            tokio::spawn(put_object(self.store.clone(), object_id, files, permit, guard));
         }
     }
 
@@ -277,8 +295,10 @@ async fn put_object(
     object_id: SharedObjectId,
     files: Vec<PendingFile>,
     permit: Option<RequestPermit>,
+    _guard: TaskGuard<()>,
 ) {
-    let payload: PutPayload = files.iter().map(|file| file.data.clone()).collect();
+    let trailer = encode_trailer(files.iter().map(|file| (file.owner, file.data.len())));
+    let payload: PutPayload = files.iter().map(|file| file.data.clone()).chain([trailer]).collect();
     let key = get_shared_object_key(object_id);
     let result =
         store.put_payload(&key, payload, PutMode::Overwrite, Priority::Demand, permit).await;

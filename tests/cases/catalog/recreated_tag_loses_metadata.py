@@ -1,5 +1,5 @@
 """A failed deregistration deletes a registered tag's file, the tag is created again through Pennon,
-and a second failed deregistration writes a new file. The purge then keeps that file, without the
+and a second failed deregistration writes a new file. The final deletion then keeps that file, without the
 other fields of the registered one. With --control there is no second deregistration.
 """
 
@@ -10,7 +10,7 @@ from support.harness import IS_CONTROL, finish
 from support.registered_tags import (
     count_objects,
     fail_deregistration,
-    purge_table,
+    drop_and_list_tags,
     refuse_requests,
     start_proxied_cluster,
 )
@@ -33,6 +33,6 @@ with start_proxied_cluster() as (cluster, proxy):
         refuse_requests(proxy, is_final_check)
         assert cluster.post("table/t/deregister").status_code == 500
         refuse_requests(proxy, lambda handler: False)
-    purge_table(cluster, tags)
+    drop_and_list_tags(cluster, tags)
     actual = read_tag_file()
     finish(actual == files[0], files[0], actual)

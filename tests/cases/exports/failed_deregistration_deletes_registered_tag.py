@@ -1,6 +1,6 @@
 """A table is registered with the tag `a`, which is then deleted through Pennon. A deregistration
 deletes the tag's file, and fails on a later listing. The table is dropped with no retention set, so
-the purge must leave it as registered, but the tag is gone.
+the final deletion must leave it as registered, but the tag is gone.
 With --control nothing is deregistered, and the tag stays.
 """
 
@@ -55,7 +55,7 @@ with cluster:
     assert IS_CONTROL or cluster.post("table/t/deregister").status_code == 500
     proxy.is_enabled = False
     cluster.post("table/t/drop").raise_for_status()
-    assert poll_until(lambda: not count_objects("_refs/branches/"), 45), "no purge"
+    assert poll_until(lambda: not count_objects("_refs/branches/"), 45), "no final deletion"
     dataset = lance.dataset(uri, storage_options=options)
     state = dataset.to_table()["id"].to_pylist(), dataset.tags.list()
     finish(state == expected, expected, state)

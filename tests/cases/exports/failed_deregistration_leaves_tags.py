@@ -2,7 +2,7 @@
 file is never undone, with two effects. A created table's tag is deleted through Pennon, cleanup
 deletes its manifest, and the cluster is lost: the export cannot be registered ("a tag names missing
 version"). A registered table, whose tag was moved through Pennon, is dropped with no retention set:
-the purge deletes the tag that it was registered with. With --control nothing is deregistered.
+the final deletion deletes the tag that it was registered with. With --control nothing is deregistered.
 """
 
 import threading

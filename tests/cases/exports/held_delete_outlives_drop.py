@@ -1,6 +1,6 @@
 """A store that ignores `If-Match` on a DELETE holds one of a deregistration, whose node is then killed.
-The table is dropped. If the purge finishes before the store applies the DELETE, it removes a tag that
-the table was registered with. The purge must wait until the DELETE's intent is gone, here removed
+The table is dropped. If the final deletion finishes before the store applies the DELETE, it removes a tag that
+the table was registered with. The final deletion must wait until the DELETE's intent is gone, here removed
 by the operator. With --control the store applies the DELETE at once.
 """
 
@@ -31,7 +31,7 @@ def apply_deletion():
         s3.delete_object(Bucket="pennon", Key=intent["Key"])
 
 
-def is_purged():
+def is_deleted():
     return not count_objects(cluster, "_refs/branches/")
 
 
@@ -50,9 +50,9 @@ with start_proxied_cluster() as (cluster, proxy), ThreadPoolExecutor(1) as execu
         apply_deletion()
     assert poll_until(lambda: cluster.post("table/t/drop").ok, 60), "the drop is refused"
     if not IS_CONTROL:
-        poll_until(is_purged, 30)
+        poll_until(is_deleted, 30)
         apply_deletion()
-    assert poll_until(is_purged, 60), "the table is not purged"
+    assert poll_until(is_deleted, 60), "the table is not deleted"
     actual = list(tags.list())
     finished_event.set()
 finish(actual == ["golden"], "the tags ['golden']", actual)

@@ -1,5 +1,5 @@
 """A table is deregistered and registered again, and `pennon retention` is never run. The operator
-moves the stopped cluster to a copy of the bucket, and later drops the table. The purge deletes
+moves the stopped cluster to a copy of the bucket, and later drops the table. The final deletion deletes
 every file that the table was registered with. With --control the cluster restarts on the first
 bucket.
 """

@@ -1,11 +1,11 @@
 """A deregistration writes its tags and fails, the catalog is restored, and the table is dropped.
-The purge must leave it as registered, but deletes the moved tag and the backup of the deleted one:
+The final deletion must leave it as registered, but deletes the moved tag and the backup of the deleted one:
 a restore loses `registered_tags` and `bucket_tags`, and the backup key holds the old table id.
 With --control there is no restore.
 """
 
 from support.harness import IS_CONTROL, finish
-from support.registered_tags import fail_deregistration, purge_table, start_proxied_cluster
+from support.registered_tags import fail_deregistration, drop_and_list_tags, start_proxied_cluster
 
 with start_proxied_cluster() as (cluster, proxy):
     tags = fail_deregistration(cluster, proxy)
@@ -13,6 +13,6 @@ with start_proxied_cluster() as (cluster, proxy):
         cluster.require_command("archive")
         cluster.recreate_cluster()
         cluster.require_command("restore")
-    actual = purge_table(cluster, tags)
+    actual = drop_and_list_tags(cluster, tags)
     expected = {"deleted": 1, "moved": 1}
     finish(actual == expected, expected, actual)

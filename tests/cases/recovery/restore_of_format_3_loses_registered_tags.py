@@ -4,6 +4,6 @@ no record of the registered tags. With --control the catalog's directories are u
 """
 
 from support.harness import IS_CONTROL
-from support.registered_tags import check_purge_of_fault_fixture
+from support.registered_tags import check_drop_of_fault_fixture
 
-check_purge_of_fault_fixture(has_catalog=IS_CONTROL)
+check_drop_of_fault_fixture(has_catalog=IS_CONTROL)

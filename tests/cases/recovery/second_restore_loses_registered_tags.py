@@ -4,7 +4,7 @@ no restore.
 """
 
 from support.harness import IS_CONTROL, finish
-from support.registered_tags import fail_deregistration, purge_table, start_proxied_cluster
+from support.registered_tags import fail_deregistration, drop_and_list_tags, start_proxied_cluster
 
 
 def pause_compaction():
@@ -20,5 +20,5 @@ with start_proxied_cluster() as (cluster, proxy):
         cluster.recreate_cluster()
         cluster.require_command("restore")
     cluster.post("table/t/tags/delete", {"tag": "new"}).raise_for_status()
-    actual, expected = purge_table(cluster, tags), {"deleted": 1, "moved": 1}
+    actual, expected = drop_and_list_tags(cluster, tags), {"deleted": 1, "moved": 1}
     finish(actual == expected, expected, actual)

@@ -9,7 +9,7 @@ registered".
 
 Cause: `Retention::is_later_upload` (pennon-catalog/src/state/table.rs) takes a `pennon-*.lance`
 name whose timestamp follows the registration for proof that the file was written after it. The
-purge (cleanup/removed_tables.rs) and cleanup/replaced_files.rs then skip the protection. The window
+final deletion (cleanup/removed_tables.rs) and cleanup/replaced_files.rs then skip the protection. The window
 is as long as the offset, which may be years.
 """
 

@@ -72,14 +72,16 @@ def fail_deregistration(cluster, proxy, prepare=lambda: None):
     return tags
 
 
-def purge_table(cluster, tags):
-    """Drops the table, and returns the version of each tag that the purge leaves."""
+def drop_and_list_tags(cluster, tags):
+    """Drops the table, and returns the version of each tag that the final deletion leaves."""
     cluster.post("table/t/drop").raise_for_status()
-    assert poll_until(lambda: not count_objects(cluster, "_refs/branches/"), 45), "no purge"
+    assert poll_until(lambda: not count_objects(cluster, "_refs/branches/"), 45), (
+        "no final deletion"
+    )
     return {name: tag["version"] for name, tag in tags.list().items()}
 
 
-def check_purge_of_fault_fixture(has_catalog):
+def check_drop_of_fault_fixture(has_catalog):
     """Drops the tables of tests/fault_fixture.py, and ends the case by the tags that are left."""
     settings = [f"--catalog-set={name}={value}" for name, value in SETTINGS.items()]
     prefix = build_unpack_prefix("faults/16d2364", has_catalog)
@@ -92,7 +94,7 @@ def check_purge_of_fault_fixture(has_catalog):
         for name in names:
             open_dataset = partial(Bucket(cluster).open_dataset, f"old/{name}")
             list_keys = partial(Bucket(cluster).list_keys, f"old/{name}/_versions/1")
-            assert poll_until(lambda it=list_keys: len(it()) == 2, 90), f"{name} is not purged"
+            assert poll_until(lambda it=list_keys: len(it()) == 2, 90), f"{name} is not deleted"
             actual.append({tag: it["version"] for tag, it in open_dataset().tags.list().items()})
     expected = [{"kept": 1, "deleted": 1, "moved": 1, "raised": 1, "lowered": 2}] * len(names)
     finish(actual == expected, expected, actual)

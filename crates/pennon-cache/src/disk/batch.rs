@@ -105,7 +105,7 @@ impl Batch {
             }
             match is_stored {
                 true => stored_keys.push((key, first_page)),
-                false => shared.index.holes.lock().free_range(pages),
+                false => shared.index.free_written_pages(pages),
             }
         }
         stored_keys

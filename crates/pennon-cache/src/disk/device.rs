@@ -93,14 +93,26 @@ impl Device {
     pub fn allocate_pages(&self, first_page: u64, page_count: u32) -> io::Result<()> {
         #[cfg(test)]
         self.check_page_limit(first_page)?;
+        match self.change_allocation(0, first_page, page_count) {
+            Err(cause) if cause.raw_os_error() == Some(libc::EOPNOTSUPP) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Afterwards the pages read as zeros.
+    pub fn deallocate_pages(&self, first_page: u64, page_count: u32) -> io::Result<()> {
+        let mode = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+        self.change_allocation(mode, first_page, page_count)
+    }
+
+    fn change_allocation(&self, mode: i32, first_page: u64, page_count: u32) -> io::Result<()> {
         let (offset, length) =
             (first_page as i64 * PAGE_BYTES as i64, i64::from(page_count) * PAGE_BYTES as i64);
         // SAFETY: the call takes no pointer, and the descriptor is open.
-        if unsafe { libc::fallocate(self.file.as_raw_fd(), 0, offset, length) } == 0 {
-            return Ok(());
+        match unsafe { libc::fallocate(self.file.as_raw_fd(), mode, offset, length) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
         }
-        let cause = io::Error::last_os_error();
-        if cause.raw_os_error() == Some(libc::EOPNOTSUPP) { Ok(()) } else { Err(cause) }
     }
 
     #[cfg(test)]

@@ -25,7 +25,7 @@ const PAYLOAD_BYTES: usize = PAGE_BYTES - PAGE_HEADER_BYTES;
 const LENGTH_BYTES: usize = 4;
 
 const MAGIC: &[u8; 7] = b"PNNCACH";
-pub(super) const FORMAT_VERSION: u8 = 3;
+pub(super) const FORMAT_VERSION: u8 = 4;
 /// A region ends with its table's magic and format version, length and checksum.
 const FOOTER_BYTES: usize = 24;
 /// A bound on the encoded size of a table's entry, without its layout's words.

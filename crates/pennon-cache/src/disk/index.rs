@@ -74,6 +74,8 @@ pub(super) struct RegionUsage {
     pub used_page_count: AtomicU64,
     /// Whether the region's table on the disk is out of date.
     pub is_dirty: AtomicBool,
+    /// Whether its free pages are known to be zero.
+    pub is_erased: AtomicBool,
 }
 
 type Shard = RwLock<HashMap<ExtentKey, Entry, RandomState>>;
@@ -242,7 +244,19 @@ impl Index {
             self.account_entry(key, &entry, true);
             shard.insert(key, entry);
         }
-        freed_pages.into_iter().for_each(|pages| self.holes.lock().free_range(pages));
+        freed_pages.into_iter().for_each(|pages| self.free_written_pages(pages));
+    }
+
+    pub fn free_written_pages(&self, pages: Range<u64>) {
+        self.regions[self.get_region_id(pages.start)].is_erased.store(false, Relaxed);
+        self.holes.lock().free_range(pages);
+    }
+
+    pub fn list_keys(&self, is_selected: impl Fn(ExtentKey) -> bool) -> Vec<ExtentKey> {
+        let list_shard = |shard: &Shard| {
+            Vec::from_iter(shard.read().keys().copied().filter(|key| is_selected(*key)))
+        };
+        self.shards.iter().flat_map(list_shard).collect()
     }
 
     /// Removes the entry if it is still that of the insert `nonce`, at `first_page` or queued.

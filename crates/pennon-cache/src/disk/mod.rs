@@ -250,6 +250,24 @@ impl DiskTier {
         self.shared.index.protect_entry(key);
     }
 
+    pub fn list_keys(&self, is_selected: impl Fn(ExtentKey) -> bool) -> Vec<ExtentKey> {
+        self.shared.index.list_keys(is_selected)
+    }
+
+    pub async fn erase_free_space(&self) -> Result<()> {
+        let build_error =
+            |cause: &dyn Display| error!(Internal, "cannot erase the cache file: {cause}");
+        for id in 0..self.shared.index.regions.len() {
+            let (reply, result) = oneshot::channel();
+            let _ = self.commands.send(Command::EraseRegion(id, reply));
+            let result = self.wait_for_writer(result).await.and_then(Result::ok);
+            result.ok_or_else(|| build_error(&"the disk hangs"))?.map_err(|it| build_error(&it))?;
+        }
+        let device = self.shared.device.clone();
+        let result = tokio::task::spawn_blocking(move || device.file.sync_data()).await;
+        result.map_err(|it| build_error(&it))?.map_err(|it| build_error(&it))
+    }
+
     pub async fn flush_writes(&self) {
         let (reply, flushed) = oneshot::channel();
         let _ = self.commands.send(Command::Flush(reply));

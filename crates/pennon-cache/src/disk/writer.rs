@@ -42,6 +42,7 @@ pub(super) enum Command {
         permit: OwnedSemaphorePermit,
     },
     Flush(oneshot::Sender<()>),
+    EraseRegion(usize, oneshot::Sender<std::io::Result<()>>),
 }
 
 /// The keys that were written to a region. The index says which still are there.
@@ -113,6 +114,7 @@ impl Writer {
                     self.save_tables(usize::MAX);
                     let _ = reply.send(());
                 }
+                Ok(Command::EraseRegion(id, reply)) => drop(reply.send(self.erase_region(id))),
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
             }
@@ -343,6 +345,34 @@ impl Writer {
         let entries: Vec<_> = self.region_keys[id].iter().filter_map(describe_extent).collect();
         self.region_keys[id] = entries.iter().map(|entry| ExtentKey(entry.key)).collect();
         entries
+    }
+
+    /// Deallocates all of the region but the pages of its extents. Only this thread fills a hole.
+    fn erase_region(&mut self, id: usize) -> std::io::Result<()> {
+        self.finish_batches();
+        let shared = self.shared.clone();
+        let Shared { index, device, .. } = &*shared;
+        if index.regions[id].is_erased.swap(true, Relaxed) {
+            return Ok(());
+        }
+        let (first_page, page_count) = (index.get_extent_pages(id).start, index.region_page_count);
+        let get_pages =
+            |it: TableEntry| (it.first_page, it.first_page + it.layout.get_page_count());
+        let mut extents = Vec::from_iter(self.list_extents(id).into_iter().map(get_pages));
+        extents.sort_unstable();
+        let ends = [0].into_iter().chain(extents.iter().map(|it| it.1));
+        let result = (ends.zip(extents.iter().map(|it| it.0).chain([page_count])))
+            .filter(|(start, end)| start < end)
+            .try_for_each(|(start, end)| {
+                device.deallocate_pages(first_page + u64::from(start), end - start)
+            });
+        // The list descends.
+        if self.unused_region_ids.binary_search_by(|other| id.cmp(other)).is_err() {
+            // After a failure, the writes allocate the pages.
+            let _ = device.allocate_pages(first_page, page_count);
+            self.save_table(id);
+        }
+        result.inspect_err(|_| index.regions[id].is_erased.store(false, Relaxed))
     }
 
     /// Saves the tables of the regions with new extents, and `max_count` other out-of-date ones in

@@ -315,6 +315,12 @@ impl RamTier {
         }
     }
 
+    /// It holds no lock during `visit`, and may miss an entry that is being moved.
+    pub fn visit_entries(&self, visit: impl FnMut(EntryId)) {
+        let list_ids = |segment_id| self.space.lock().list_entry_ids(segment_id);
+        (0..).map_while(list_ids).flatten().for_each(visit);
+    }
+
     pub fn remove_entry(&self, id: EntryId) {
         // The last reference to a dedicated segment unmaps it, so this one outlives the lock.
         let Some(_entry) = self.index.find_entry(id) else { return };

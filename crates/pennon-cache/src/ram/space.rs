@@ -318,6 +318,14 @@ impl Space {
         Some(offsets.into_iter().map(get_entry).collect())
     }
 
+    /// The entries of one segment. `None` if no segment can have the id.
+    pub fn list_entry_ids(&mut self, segment_id: usize) -> Option<Vec<super::EntryId>> {
+        let state = self.segments.get(segment_id)?.as_ref();
+        let offsets = Vec::from_iter(state.into_iter().flat_map(|it| it.positions.keys().copied()));
+        let get_id = |offset| self.get_entry(get_address(segment_id, offset as usize)).get_id();
+        Some(offsets.into_iter().map(get_id).collect())
+    }
+
     /// `address` must come from the queues or from a segment's positions.
     fn get_entry(&mut self, address: Address) -> Entry {
         let segment = self.get_state(get_segment_id(address)).segment.clone();

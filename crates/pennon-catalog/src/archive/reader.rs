@@ -334,7 +334,7 @@ impl ArchiveReader {
             }
             _ => find_in_memory(),
         };
-        Ok(version.max(Version::FIRST))
+        Ok(version.max(Version::FIRST).max(table.retention.first_version))
     }
 
     async fn find_in_span(&self, span: &Span, horizon_ms: u64) -> Result<Option<Version>> {

@@ -13,6 +13,7 @@ mod fences;
 mod foreign_refs;
 mod manifests;
 mod orphans;
+mod purges;
 mod reachability;
 mod registered_tags;
 mod removed_tables;
@@ -63,7 +64,7 @@ struct Cleaner<'a> {
     /// The dropped tables that are known to have a cleanup guard, or to need none.
     guarded_table_ids: Mutex<BTreeSet<TableId>>,
     /// The tables for which an earlier leader may have deletions in flight.
-    inherited_purges: BTreeSet<TableId>,
+    inherited_deletions: BTreeSet<TableId>,
     started_at: Instant,
 }
 
@@ -78,7 +79,7 @@ pub(crate) async fn run_cleanup(leader: Arc<LeaderHandle>) {
             }
             report_failure("remove fences", cleaner.unfence_deregistered_tables().await);
             report_failure("guard dropped tables", cleaner.guard_dropped_tables().await);
-            report_failure("purge removed tables", cleaner.purge_removed_tables().await);
+            report_failure("delete removed tables", cleaner.delete_removed_tables().await);
             if cleaner.has_room_for_marks() {
                 report_failure("check shared objects", cleaner.mark_shared_objects().await);
             }
@@ -96,7 +97,8 @@ pub(crate) async fn run_cleanup(leader: Arc<LeaderHandle>) {
             report_failure("abort uploads", cleaner.abort_abandoned_uploads().await);
         }
     };
-    tokio::join!(delete_objects, find_orphans);
+    let purger = Cleaner::new(&leader);
+    tokio::join!(delete_objects, find_orphans, Box::pin(purger.run_purges()));
 }
 
 impl<'a> Cleaner<'a> {
@@ -113,7 +115,7 @@ impl<'a> Cleaner<'a> {
             uploads_listed_at_ms: 0,
             unfenced_table_ids: Mutex::default(),
             guarded_table_ids: Mutex::default(),
-            inherited_purges: state.iter_purgeable_tables().map(|(id, _)| *id).collect(),
+            inherited_deletions: state.iter_deletable_tables().map(|(id, _)| *id).collect(),
             started_at: Instant::now(),
         }
     }

@@ -82,7 +82,7 @@ impl Cleaner<'_> {
         let backup_ids = &BTreeSet::from_iter(
             backup_ids.filter(|id| (table.get_first_table_id()..=table_id).contains(id)),
         );
-        // An earlier release deleted tag files without a backup. Once a purge has deleted Pennon's
+        // An earlier release deleted tag files without a backup. Once a final deletion has deleted Pennon's
         // manifests, it may be Lance that has deleted a file.
         let mut may_lack_backups = false;
         if !table.has_registered_bucket_tags

@@ -22,16 +22,16 @@ use crate::{
 };
 
 impl Cleaner<'_> {
-    pub(super) async fn purge_removed_tables(&self) -> Result<()> {
+    pub(super) async fn delete_removed_tables(&self) -> Result<()> {
         let state = self.leader.context.replica.clone_state();
         let mut tasks = Vec::new();
-        for (table_id, removed) in state.iter_purgeable_tables() {
-            tasks.push(self.purge_table(&state, *table_id, removed));
+        for (table_id, removed) in state.iter_deletable_tables() {
+            tasks.push(self.delete_removed_table(&state, *table_id, removed));
         }
         run_all(tasks).await
     }
 
-    async fn purge_table(
+    async fn delete_removed_table(
         &self,
         state: &CatalogState,
         table_id: TableId,
@@ -45,14 +45,14 @@ impl Cleaner<'_> {
                 "location {location:?} of dropped table {table_id} overlaps that of another table"
             );
             let store = &self.leader.context.store;
-            // It could remove a tag that the purge restores, or a file of the location's next table.
+            // It could remove a tag that the final deletion restores, or a file of the location's next table.
             if store.find_open_delete(location, Priority::Maintenance).await?.is_some() {
                 return Ok(());
             }
             self.delete_own_keys(state, removed).await?;
             self.delete_cleanup_guards(table_id, location).await?;
             if !store.get_late_write_duration(&format!("{location}/")).is_zero()
-                || self.inherited_purges.contains(&table_id)
+                || self.inherited_deletions.contains(&table_id)
                     && self.started_at.elapsed() < LATE_WRITE_LIFETIME
             {
                 return Ok(());

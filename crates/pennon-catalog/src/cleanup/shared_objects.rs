@@ -48,8 +48,8 @@ impl Cleaner<'_> {
                 .await?;
         }
         self.shared_object_cursor = cursor;
-        // A removed table that is about to be purged frees objects, which need not wait for the spacing.
-        if state.iter_purgeable_tables().next().is_none() {
+        // A removed table that is about to be deleted frees objects, which need not wait for the spacing.
+        if state.iter_deletable_tables().next().is_none() {
             self.shared_pass_finished_at_ms = state.get_cleanup_time_ms();
         }
         Ok(())

@@ -61,7 +61,7 @@ fn select_abandoned_uploads(
             || key.starts_with(&format!("{}/", layout::SHARED_OBJECT_PREFIX))
             || key.match_indices('/').any(|(index, _)| {
                 let object = StoredObject::from_relative_key(&key[index + 1..]);
-                // A name that only Pennon writes needs no table, which may have been purged.
+                // A name that only Pennon writes needs no table, which may have been deleted.
                 matches!(object, StoredObject::Standalone(_))
                     || object.is_table_file()
                         && retentions.get(&key[..index]).is_some_and(|retention| {

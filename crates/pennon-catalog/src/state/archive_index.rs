@@ -62,6 +62,12 @@ pub(crate) struct TableArchive {
     pub open_span: Option<Arc<Span>>,
     /// The checkpoints of pinned versions whose spans have expired.
     pub excerpts: OrdMap<Version, BlockAddress>,
+    /// That of [`super::Retention`] when the archive last started again.
+    #[serde(default)]
+    pub purged_version: Version,
+    /// No block of an earlier object is needed, except batches of garbage.
+    #[serde(default)]
+    pub first_object_id: u64,
 }
 
 /// What one archive object adds to, and expires from, one table.
@@ -75,6 +81,19 @@ pub(crate) struct TableUpdate {
     /// Extends the open span, unless there is a new one.
     pub segment: Option<Segment>,
     pub excerpts: Option<OrdMap<Version, BlockAddress>>,
+    /// If set, `new_span` and `excerpts` replace everything.
+    #[serde(default)]
+    pub purged_version: Option<Version>,
+}
+
+impl TableUpdate {
+    /// The blocks with deltas or checkpoints. Earlier updates may name some of them too.
+    pub fn iter_history_blocks(&self) -> impl Iterator<Item = BlockAddress> {
+        let span_segments = self.new_span.iter().flat_map(|span| &span.segments);
+        (span_segments.chain(&self.segment).map(|segment| segment.address))
+            .chain(self.new_span.iter().map(|span| span.checkpoint))
+            .chain(self.excerpts.iter().flat_map(|excerpts| excerpts.values().copied()))
+    }
 }
 
 impl TableArchive {
@@ -89,6 +108,10 @@ impl TableArchive {
     }
 
     pub fn apply_update(&mut self, update: &TableUpdate) {
+        if let Some((purged_version, span)) = update.purged_version.zip(update.new_span.as_ref()) {
+            let first_object_id = span.checkpoint.object_id;
+            *self = Self { purged_version, first_object_id, ..Self::default() };
+        }
         for _ in 0..update.expired_span_count {
             self.closed_spans.pop_front();
         }

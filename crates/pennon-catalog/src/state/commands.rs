@@ -35,6 +35,8 @@ pub(crate) struct CommandContext {
     pub named_table: Option<Box<(TableName, TableId)>>,
     #[serde(default)]
     pub inheritance: Option<Inheritance>,
+    #[serde(default)]
+    pub is_revocable: bool,
 }
 
 impl CommandContext {
@@ -159,6 +161,12 @@ impl CatalogState {
             Command::SetRowTtl { table_id, ttl } => {
                 self.get_table(*table_id)?;
                 self.update_table_info(*table_id, |info| info.row_ttl = ttl.clone().map(Box::new));
+            }
+            &Command::StartPurge { table_id, start_version, upload_floor_ms } => {
+                self.start_purge(table_id, start_version, upload_floor_ms)?
+            }
+            &Command::CommitPurge { table_id, checked_version, first_version, upload_floor_ms } => {
+                self.commit_purge(table_id, checked_version, first_version, upload_floor_ms)?
             }
             Command::AcquireLease { table_id, kind, duration_s } => {
                 return self
@@ -293,7 +301,13 @@ impl CatalogState {
             "the retention of version {} was checked before the transaction floor",
             pin.info.version
         );
-        self.get_table_mut(table_id)?.pins.insert(pin.info.version, pin.into());
+        let (table, version) = (self.get_table_mut(table_id)?, pin.info.version);
+        ensure!(
+            version >= table.retention.first_version || table.pins.contains_key(&version),
+            VersionNotFound,
+            "a purge has given up version {version}"
+        );
+        table.pins.insert(version, pin.into());
         Ok(())
     }
 
@@ -347,7 +361,13 @@ impl CatalogState {
         let acquired_at_ms = if self.is_replaying_version_1() { 0 } else { self.floors.clock_ms };
         self.get_table_mut(table_id)?.leases.insert(
             lease_id,
-            Lease { kind, expires_at_ms, acquired_at_ms, api_key_hash: context.api_key_hash },
+            Lease {
+                kind,
+                expires_at_ms,
+                acquired_at_ms,
+                api_key_hash: context.api_key_hash,
+                is_revocable: context.is_revocable,
+            },
         );
         Ok(lease_id)
     }

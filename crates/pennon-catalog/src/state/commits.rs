@@ -58,6 +58,9 @@ impl CatalogState {
             if let Intent::Write(write) = &requests[index].intent {
                 self.check_row_ttl(table_id, &write.transaction_properties)?;
             }
+            if let Intent::Compaction(compaction) = &requests[index].intent {
+                self.get_table(table_id)?.check_merge_after_purge(compaction)?;
+            }
             tables.push(self.get_table(table_id)?.clone());
         }
         if let Some(name) = table_name {
@@ -209,7 +212,10 @@ impl TableRecord {
     pub fn check_admission(&self, delta: &Delta, floors: &Floors) -> Result<()> {
         self.check_not_frozen()?;
         match delta.operation {
-            Operation::Lance { .. } => return self.garbage.check_unmarked(delta),
+            Operation::Lance { .. } => {
+                self.check_shared_files_after_purge(delta)?;
+                return self.garbage.check_unmarked(delta);
+            }
             Operation::Compaction if self.has_compaction_lease() => {
                 let conflict =
                     Conflict { winning_version: self.get_version(), key: None, row_id: None };
@@ -228,6 +234,12 @@ impl TableRecord {
                     return self.garbage.check_unmarked(delta);
                 }
             };
+            ensure!(
+                epoch_ms >= self.get_purge_floor_ms(),
+                Expired,
+                "the upload of file {} began before a purge of the table; send the write again",
+                file.id
+            );
             ensure!(
                 epoch_ms >= floor_ms,
                 Expired,

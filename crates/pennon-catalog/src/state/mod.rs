@@ -26,6 +26,7 @@ mod name_fingerprints;
 mod name_history;
 mod outcomes;
 pub(crate) mod parallel;
+mod purges;
 mod recovery;
 mod registration;
 mod removal;
@@ -135,6 +136,8 @@ pub(crate) enum Record {
     AdmitTransaction(TransactionId),
     /// The tag files that precede the registration of a table that has no record of them.
     SetRegisteredTags(TableId, BTreeMap<String, pennon_core::Version>),
+    /// The store holds nothing that the purge gave up, or else the leader has stopped trying.
+    FinishPurge(TableId, pennon_core::PurgeState, Option<Error>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -199,6 +202,15 @@ pub(crate) struct CatalogState {
     removed_tick_cursor: TableId,
     pub default_retention_s: Option<u64>,
     expired_ids: expired_ids::ExpiredIds,
+    /// The purges that the leader has yet to carry out in the store.
+    #[serde(default)]
+    pub pending_purges: OrdMap<TableId, pennon_core::PurgeState>,
+    /// Earlier log entries and snapshots may hold the keys of purged rows.
+    #[serde(default)]
+    pub erased_log_end_index: u64,
+    /// The index of the log entry that is being applied.
+    #[serde(skip)]
+    pub entry_index: u64,
     #[serde(skip)]
     locations: locations::LocationIndex,
     #[serde(skip)]
@@ -249,14 +261,15 @@ impl CatalogState {
                 self.date_backfills(backfills, *visible_at_ms)
             }
             Record::SetRegisteredTags(id, tags) => self.record_registered_tags(*id, tags),
+            Record::FinishPurge(id, purge, error) => self.finish_purge(*id, *purge, error.clone()),
             Record::Recovery(step) => self.apply_recovery_step(step),
             Record::SetDefaultRetention(retention_s) => self.set_default_retention(*retention_s),
             Record::TruncateHistories(versions) => {
                 for (&table_id, &version) in versions {
                     let table = self.find_archived_table_mut(table_id);
-                    if let Some(table) =
-                        table.filter(|it| it.history.get_oldest_version() < version)
-                    {
+                    if let Some(table) = table.filter(|it| {
+                        it.history.get_oldest_version() < version && !it.needs_new_archive()
+                    }) {
                         table.truncate_history(version);
                     }
                 }

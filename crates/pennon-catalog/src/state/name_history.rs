@@ -284,17 +284,17 @@ mod tests {
         let mut state = CatalogState::default();
         state.start_entry(FormatVersion::V3);
         state.next_table_id = state.get_first_table_id();
-        for identifier in ["dropped", "purged", "dropped_twice", "dropped_twice"] {
+        for identifier in ["dropped", "deleted", "dropped_twice", "dropped_twice"] {
             let table_id = create_table(&mut state, identifier).id;
             let head = TableState { version: Version(7), ..TableState::new_uncommitted(table_id) };
             state.get_table_mut(table_id).unwrap().history = TableHistory::new(head);
             state.remove_table(table_id, true).unwrap();
-            if identifier == "purged" {
+            if identifier == "deleted" {
                 state.removed_tables.remove(&table_id);
             }
         }
         let infos =
-            ["new", "dropped", "purged", "dropped_twice"].map(|it| create_table(&mut state, it));
+            ["new", "dropped", "deleted", "dropped_twice"].map(|it| create_table(&mut state, it));
 
         state.start_entry(FormatVersion::V4);
 

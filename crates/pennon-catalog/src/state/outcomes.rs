@@ -40,6 +40,20 @@ impl Outcomes {
         self.0.len()
     }
 
+    /// A rejection may quote a key or a value. It takes time proportional to the number of outcomes.
+    pub fn redact_rejections(&mut self, table_id: TableId) {
+        for (key, outcome) in self.0.clone().iter().filter(|(key, _)| key.1 == table_id) {
+            if let Outcome::Other(result, digest) = outcome
+                && let Err(error) = &**result
+            {
+                let mut error = error.clone();
+                error.message = "the write was rejected, and a purge has erased the reason".into();
+                error.conflict.iter_mut().for_each(|conflict| conflict.key = None);
+                self.0.insert(*key, Outcome::Other(Box::new(Err(error)), *digest));
+            }
+        }
+    }
+
     pub fn record_commit(&mut self, key: OutcomeKey, digest: RequestDigest, result: CommitResult) {
         let outcome = Outcome::Committed(result, digest);
         self.0.insert((key.transaction_id, key.table_id), outcome);

@@ -226,6 +226,7 @@ impl CatalogState {
             adoption_incarnation: 0,
             may_repeat_versions: false,
             row_ttl: None,
+            purge: None,
             tracks_row_id_reuse: self.log_format_version >= FormatVersion::V6,
         })
     }

@@ -50,7 +50,7 @@ pub(crate) struct DroppedTable {
     pub is_namespace_dropped: bool,
     /// Orders the drops whatever the clocks, also across a restore. 0 before format version 4.
     pub metadata_version: u64,
-    /// Whether a table that was dropped later under the name has been purged.
+    /// Whether a table that was dropped later under the name has been deleted.
     pub is_superseded: bool,
 }
 
@@ -75,7 +75,7 @@ impl DroppedTable {
     }
 
     /// Whether an undrop of the name means this table and not `other`. A drop with retention 0 is a
-    /// purge, which no undrop can mean.
+    /// final deletion, which no undrop can mean.
     fn supersedes(&self, other: &Self) -> bool {
         self.info.name == other.info.name
             && self.get_drop_order() > other.get_drop_order()
@@ -100,7 +100,7 @@ impl RemovedTable {
 }
 
 impl TableRecord {
-    pub(super) fn check_not_frozen(&self) -> Result<()> {
+    pub fn check_not_frozen(&self) -> Result<()> {
         let is_frozen = self.find_deregistration_lease().is_some();
         ensure!(!is_frozen, Conflict, "the table is being deregistered");
         Ok(())
@@ -310,14 +310,14 @@ impl CatalogState {
     pub(super) fn forget_removed_table(&mut self, table_id: TableId) {
         let removed = self.removed_tables.remove(&table_id);
         removed.iter().for_each(|removed| self.locations.remove(&removed.location, table_id));
-        let Some(purged) = removed.and_then(|removed| removed.dropped_table) else { return };
+        let Some(deleted) = removed.and_then(|removed| removed.dropped_table) else { return };
         if !self.is_replaying_version_3() {
             self.update_dropped_tables(
-                |dropped| purged.supersedes(dropped),
+                |dropped| deleted.supersedes(dropped),
                 |dropped| dropped.is_superseded = true,
             );
         }
-        // The next archive object then omits it, so that a restore does not purge it again.
+        // The next archive object then omits it, so that a restore does not delete it again.
         self.change_metadata(MetadataChange::Table(table_id, None));
     }
 
@@ -368,7 +368,7 @@ impl CatalogState {
         self.removed_tables.insert(table_id, removed);
     }
 
-    pub fn iter_purgeable_tables(&self) -> impl Iterator<Item = (&TableId, &RemovedTable)> {
+    pub fn iter_deletable_tables(&self) -> impl Iterator<Item = (&TableId, &RemovedTable)> {
         self.removed_tables
             .iter()
             .filter(|(_, removed)| removed.get_expiry_ms() < self.get_cleanup_time_ms())

@@ -41,6 +41,12 @@ pub(crate) struct Retention {
     pub(super) is_inherited: Option<bool>,
     /// The highest timestamp in the names of the registered files. Another cluster's time may be ahead.
     pub(super) max_registered_name_ms: u64,
+    /// The first version that the last purge has kept.
+    #[serde(default)]
+    pub purged_version: Version,
+    /// No earlier version is retained unless it is pinned. It is at least `purged_version`.
+    #[serde(default)]
+    pub first_version: Version,
 }
 
 impl Retention {
@@ -56,6 +62,8 @@ impl Retention {
             extended_at_ms: 0,
             is_inherited: Some(true),
             max_registered_name_ms: 0,
+            purged_version: Version(0),
+            first_version: Version(0),
         }
     }
 
@@ -84,9 +92,9 @@ impl Retention {
         matches!(object, StoredObject::Standalone(id) if id.get_timestamp_ms() > max_registered_ms)
     }
 
-    /// The files that a table was registered with stay until the user has set its retention.
+    /// The files that a table was registered with stay until the user has set its retention, or purged it.
     pub fn protects_registered_files(&self) -> bool {
-        self.is_registered() && self.changed_at_ms == 0
+        self.is_registered() && self.changed_at_ms == 0 && self.purged_version < Version::FIRST
     }
 
     pub fn get_duration_ms(&self) -> u64 {
@@ -116,6 +124,12 @@ impl Retention {
         let changed_at_ms = self.changed_at_ms;
         self.set_duration(retention_s, clock_ms);
         (self.changed_at_ms, self.extended_at_ms) = (changed_at_ms, clock_ms);
+    }
+
+    pub(super) fn give_up_versions(&mut self, first_version: Version, purged_version: Version) {
+        if purged_version > self.purged_version {
+            (self.first_version, self.purged_version) = (first_version, purged_version);
+        }
     }
 
     pub fn set_duration(&mut self, retention_s: u64, clock_ms: u64) {
@@ -157,6 +171,9 @@ pub(super) struct Lease {
     pub acquired_at_ms: u64,
     /// The key that acquired it. `None` for the root key or a node.
     pub api_key_hash: Option<pennon_core::ApiKeyHash>,
+    /// Whether a purge may end it.
+    #[serde(default)]
+    pub is_revocable: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -216,6 +233,8 @@ pub(crate) struct TableRecord {
     pub(super) first_table_id: Option<TableId>,
     #[serde(default)]
     pub origin: TableOrigin,
+    #[serde(default)]
+    pub purge: Option<Box<super::purges::PurgeRecord>>,
 }
 
 impl TableRecord {
@@ -240,6 +259,7 @@ impl TableRecord {
             truncated_pin: None,
             first_table_id: None,
             origin: TableOrigin::default(),
+            purge: None,
         }
     }
 
@@ -286,6 +306,7 @@ impl TableRecord {
     pub(super) fn apply_delta(&mut self, delta: Arc<Delta>, is_version_1: bool) -> Result<()> {
         let touched_objects = TouchedObjects::capture(self.history.get_head(), &delta);
         self.history.apply_delta(delta.clone())?;
+        self.purge.iter_mut().for_each(|record| record.record_delta(&delta));
         let size_change = self.garbage.record_delta(
             touched_objects,
             self.history.get_head(),
@@ -351,6 +372,7 @@ impl TableRecord {
         !info.name.is_staged()
             && self.archive.get_last_version() >= head.version
             && self.leases.is_empty()
+            && !self.needs_new_archive()
             && self.history.get_last_backfill().is_none_or(|it| it.visible_at_ms.is_some())
             && !self.has_expiring_entries(info, &final_floors)
             && head.next_fragment_id < RENUMBERING_FRAGMENT_ID
@@ -420,6 +442,6 @@ impl TableRecord {
         {
             version.0 -= 1;
         }
-        (version > history.get_oldest_version()).then_some(version)
+        (version > history.get_oldest_version() && !self.needs_new_archive()).then_some(version)
     }
 }

@@ -192,7 +192,7 @@ async fn expired_dropped_table_with_deleted_blocks_does_not_stop_the_archive() {
 
     for identifier in ["a", "b", "c"] {
         writer.create_table(identifier, None).await;
-        // The timeout ends before the purge of the table, which would also end a stall.
+        // The timeout ends before the final deletion of the table, which would also end a stall.
         let archive =
             tokio::time::timeout(Duration::from_secs(60), writer.execute(Command::Archive));
         archive.await.expect("the archive is stalled").unwrap();

@@ -200,6 +200,23 @@ pub enum Command {
     },
     /// Raises the cluster version to that of the release that every node runs.
     FinalizeUpgrade,
+    /// From now on the table refuses files with an epoch below `upload_floor_ms`, and merges that read
+    /// a version below `start_version`. Fails while it has a tag, or a lease of a client.
+    StartPurge {
+        table_id: TableId,
+        start_version: Version,
+        upload_floor_ms: u64,
+    },
+    /// Gives up the versions below `first_version`, which must be exported. The leader then erases what
+    /// only they need. Fails with `Conflict` if a Lance commit after `checked_version` may have brought
+    /// their files back.
+    CommitPurge {
+        table_id: TableId,
+        checked_version: Version,
+        first_version: Version,
+        /// That of an earlier `StartPurge`.
+        upload_floor_ms: u64,
+    },
 }
 
 /// What a cache node adds to a command. None of it tells a request from its repeat but `alias`.
@@ -217,6 +234,9 @@ pub struct CommandOptions {
     pub deadline_ms: Option<u64>,
     /// The preconditions of a `PublishTable`.
     pub inheritance: Option<Inheritance>,
+    /// For a lease of a background job, which a purge may end.
+    #[serde(default)]
+    pub is_revocable: bool,
 }
 
 /// What a create has left to the table that it replaces. The state machine derives those settings

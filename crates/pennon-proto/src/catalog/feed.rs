@@ -80,6 +80,7 @@ pub enum MetadataChange {
     NameReuse { table_id: TableId, is_reused: bool },
     FormerHead(TableId, Option<Version>),
     NameEpoch(TableId, Option<NameEpoch>),
+    LastPurge(u64),
 }
 
 impl MetadataChange {
@@ -114,6 +115,7 @@ impl MetadataChange {
             Self::NameEpoch(table_id, epoch) => {
                 set_entry(&mut metadata.name_epochs, table_id, epoch)
             }
+            Self::LastPurge(time_ms) => metadata.last_purge_ms = time_ms,
             Self::ApiKey(hash, info) => set_entry(&mut metadata.api_keys, hash, info),
             Self::NameReuse { table_id, is_reused: true } => {
                 metadata.tables_with_reused_name.insert(table_id);

@@ -4,13 +4,14 @@
 //! during its previous sync together. Only saving a vote waits for the disk, so a slow disk never
 //! stops heartbeats. After one failed write or sync, nothing is ever reported as durable again.
 
+mod erasure;
 mod segments;
 mod state;
 
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -21,6 +22,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use self::erasure::LogErasure;
 pub use self::segments::RecoveryOptions;
 use self::segments::SegmentWriter;
 use self::state::Checkpoint;
@@ -60,6 +62,7 @@ pub struct Log {
     writes: mpsc::UnboundedSender<Write>,
     sync_timing: Arc<Mutex<SyncTiming>>,
     pub election_delay: ElectionDelay,
+    pub erasure: Arc<LogErasure>,
 }
 
 impl Log {
@@ -79,8 +82,10 @@ impl Log {
             writes,
             sync_timing: sync_timing.clone(),
             election_delay: ElectionDelay::default(),
+            erasure: Arc::default(),
         };
-        Ok((log, run_writer(file_system, writer, receiver, sync_timing)))
+        let erasure = log.erasure.clone();
+        Ok((log, run_writer(file_system, writer, receiver, sync_timing, erasure)))
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, LogState> {
@@ -150,9 +155,11 @@ async fn run_writer(
     mut writer: SegmentWriter,
     mut receiver: mpsc::UnboundedReceiver<Write>,
     sync_timing: Arc<Mutex<SyncTiming>>,
+    erasure: Arc<LogErasure>,
 ) -> io::Result<()> {
     let sync_seconds = metrics::histogram!("pennon_raft_log_sync_seconds");
     let (mut writes, mut removals) = (Vec::new(), JoinSet::new());
+    let mut has_failed_removal = false;
     while receiver.recv_many(&mut writes, MAX_WRITES_PER_SYNC).await > 0 {
         if writes.iter().all(|write| write.callback.is_none()) {
             continue;
@@ -160,9 +167,10 @@ async fn run_writer(
         let started_at = Instant::now();
         sync_timing.lock().started_at = Some(started_at);
         let obsolete_names;
+        let end_index = erasure.requested_end_index.load(Relaxed);
         (writer, writes, obsolete_names) = run_io(&file_system, move |file_system| {
             let records = writes.iter().flat_map(|write| &write.records);
-            let obsolete_names = writer.write_records(file_system, records)?;
+            let obsolete_names = writer.write_records(file_system, records, end_index)?;
             Ok((writer, writes, obsolete_names))
         })
         .await?;
@@ -170,22 +178,34 @@ async fn run_writer(
         *sync_timing.lock() = SyncTiming { last_duration: started_at.elapsed(), started_at: None };
         let callbacks = writes.drain(..).filter_map(|write| write.callback);
         callbacks.for_each(|callback| callback.io_completed(Ok(())));
+        while let Some(is_removed) = removals.try_join_next() {
+            has_failed_removal |= !is_removed.unwrap_or(false);
+        }
         if !obsolete_names.is_empty() {
-            while removals.try_join_next().is_some() {}
             removals.spawn(remove_files(file_system.clone(), obsolete_names));
+        }
+        if erasure.erased_end_index.load(Relaxed) < end_index {
+            match writer.find_segment_end(end_index) {
+                Some(index) => erasure.segment_end_index.store(index, Relaxed),
+                // Only a restart removes a segment whose removal has failed.
+                None if !removals.is_empty() || has_failed_removal => {}
+                None => erasure.erased_end_index.store(end_index, Relaxed),
+            }
         }
     }
     removals.join_all().await;
     Ok(())
 }
 
-async fn remove_files(file_system: Arc<dyn FileSystem>, names: Vec<String>) {
+/// Returns whether it has succeeded.
+async fn remove_files(file_system: Arc<dyn FileSystem>, names: Vec<String>) -> bool {
     let remove = move |file_system: &dyn FileSystem| {
         names.iter().try_for_each(|name| file_system.remove_file(name))
     };
-    if let Err(error) = run_io(&file_system, remove).await {
-        tracing::warn!(%error, "cannot remove an obsolete log segment");
-    }
+    let result = run_io(&file_system, remove).await;
+    result
+        .inspect_err(|error| tracing::warn!(%error, "cannot remove an obsolete log segment"))
+        .is_ok()
 }
 
 impl RaftLogReader<Types> for Log {

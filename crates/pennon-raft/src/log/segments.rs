@@ -25,6 +25,8 @@ const TEMPORARY_NAME: &str = "log.tmp";
 
 struct Segment {
     number: u64,
+    /// The lowest index ever written to the segment.
+    first_index: u64,
     /// One more than the highest index ever written to the segment.
     end_index: u64,
     /// False for a segment from a release that wrote no `Synced` records.
@@ -33,12 +35,15 @@ struct Segment {
 
 impl Segment {
     fn new(number: u64) -> Self {
-        Self { number, end_index: 0, has_sync_records: false }
+        Self { number, first_index: u64::MAX, end_index: 0, has_sync_records: false }
     }
 
     fn track_record(&mut self, record: &Record) {
         match record {
-            Record::Entry(entry) => self.end_index = self.end_index.max(entry.log_id.index + 1),
+            Record::Entry(entry) => {
+                self.first_index = self.first_index.min(entry.log_id.index);
+                self.end_index = self.end_index.max(entry.log_id.index + 1);
+            }
             Record::Synced { .. } => self.has_sync_records = true,
             _ => {}
         }
@@ -76,12 +81,14 @@ pub struct SegmentWriter {
 
 impl SegmentWriter {
     /// Writes and syncs `records`, and returns the names of the segments that are now obsolete.
+    /// They go into a segment with no entry below `erased_end_index`.
     pub fn write_records<'a>(
         &mut self,
         file_system: &dyn FileSystem,
         records: impl Iterator<Item = &'a Record>,
+        erased_end_index: u64,
     ) -> io::Result<Vec<String>> {
-        if self.written_bytes >= self.segment_bytes {
+        if self.written_bytes >= self.segment_bytes || self.segment.first_index < erased_end_index {
             self.start_next_segment(file_system)?;
         }
         let mut buffer = Vec::new();
@@ -104,6 +111,12 @@ impl SegmentWriter {
         Ok(std::iter::from_fn(|| self.closed_segments.pop_front_if(is_obsolete))
             .map(|segment| format_file_name(PREFIX, segment.number))
             .collect())
+    }
+
+    /// One more than the highest index in the segments that have an entry below `end_index`.
+    pub fn find_segment_end(&self, end_index: u64) -> Option<u64> {
+        let segments = self.closed_segments.iter().chain([&self.segment]);
+        segments.filter(|it| it.first_index < end_index).map(|it| it.end_index).max()
     }
 
     fn start_next_segment(&mut self, file_system: &dyn FileSystem) -> io::Result<()> {

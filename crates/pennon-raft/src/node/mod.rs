@@ -119,6 +119,17 @@ impl<S: StateMachine> RaftNode<S> {
         result.map(drop).map_err(|_| error!(Unavailable, "the node has stopped"))
     }
 
+    /// Starts removing the entries below `end_index`, and every snapshot from before them, from the disk.
+    /// Returns whether that has finished. It advances only while entries are appended.
+    pub fn erase_log_before(&self, end_index: u64) -> bool {
+        use std::sync::atomic::Ordering::Relaxed;
+        let (erasure, snapshot) = (&self.state.log.erasure, self.state.snapshots.get_current());
+        erasure.requested_end_index.fetch_max(end_index, Relaxed);
+        let snapshot_log_id = snapshot.and_then(|it| it.meta.last_log_id);
+        erasure.erased_end_index.load(Relaxed) >= end_index
+            && snapshot_log_id.map_or(0, |id| id.index + 1) >= end_index
+    }
+
     pub fn get_applied_index(&self) -> Option<u64> {
         *self.state.published_index.borrow()
     }

@@ -91,6 +91,9 @@ pub(crate) async fn answer_request(
                 indexing::authorize_index_change(services, principal, table_id, name, request);
             encode_message(&Box::pin(change).await?)
         }
+        AdminRequest::Purge { table_id, purge_id } => encode_message(
+            &super::purge::poll_purge(services, principal, table_id, purge_id).await?,
+        ),
         AdminRequest::ListIndexes(table_id) => {
             encode_message(&indexing::list_latest_indexes(services, principal, table_id).await?)
         }

@@ -270,6 +270,8 @@ fn authorize_command(
         | Command::DeregisterTable { .. }
         | Command::StageTable { .. }
         | Command::PublishTable { .. }
+        | Command::StartPurge { .. }
+        | Command::CommitPurge { .. }
         | Command::ProtectExportedObjects { .. }
         | Command::RecordExport { .. } => {
             Err(error!(PermissionDenied, "only a cache node may send this command"))

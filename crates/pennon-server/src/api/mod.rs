@@ -10,6 +10,7 @@ mod connections;
 mod indexing;
 mod listener;
 mod peer;
+mod purge;
 mod repeats;
 mod request_decoding;
 pub mod rest;
@@ -35,7 +36,7 @@ use crate::{
     CacheConfig,
     cluster::ClusterView,
     fetch::Fetcher,
-    jobs::{prefetch::Prefetcher, register::Registrar},
+    jobs::{prefetch::Prefetcher, purge::Purger, register::Registrar},
     lance_commit::LanceCommitter,
     lance_files::GeneratedFiles,
     pages::PageStore,
@@ -59,6 +60,7 @@ pub struct Services {
     pub files: Arc<GeneratedFiles>,
     pub committer: Arc<LanceCommitter>,
     pub prefetcher: Arc<Prefetcher>,
+    pub purger: Arc<Purger>,
     pub registrar: Arc<Registrar>,
     pub authorizer: Authorizer,
     pub readiness: Readiness,

@@ -83,6 +83,7 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
         CLAIM_KEYS => {
             encode_message(&services.writer.serve_claim_request(decode_message(&body)?).await?)
         }
+        PURGE => Box::pin(services.purger.serve_peer_request(&body)).await,
         LANCE_COMMIT => lance_commit::handle_peer_request(&services.committer, body).await,
         _ => Err(error!(Unsupported, "method {method} is not served by a cache node")),
     }

@@ -81,6 +81,8 @@ pub(crate) fn describe_command(
         | Command::DeregisterTable { .. }
         | Command::StageTable { .. }
         | Command::PublishTable { .. }
+        | Command::StartPurge { .. }
+        | Command::CommitPurge { .. }
         | Command::ProtectExportedObjects { .. }
         | Command::RecordExport { .. } => return None,
         // Reached by the commands that have no description above.

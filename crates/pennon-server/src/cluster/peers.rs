@@ -57,6 +57,8 @@ pub mod method {
     pub const COPY_RECORDS: u8 = 91;
     /// As `GET_RECORDS`, for a fetch. Its reads precede those of maintenance.
     pub const GET_AWAITED_RECORDS: u8 = 92;
+    /// Served by `Purger::serve_peer_request`.
+    pub const PURGE: u8 = 93;
     /// The id of a node that is cut off from the store, to an empty body.
     pub const REPORT_STORE_LOSS: u8 = 94;
     /// Served by `lance_commit::handle_peer_request`.

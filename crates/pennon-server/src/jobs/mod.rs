@@ -4,6 +4,7 @@ pub mod compaction;
 pub mod export;
 pub mod placement;
 pub mod prefetch;
+pub mod purge;
 pub mod register;
 pub mod row_expiry;
 pub mod row_ids;

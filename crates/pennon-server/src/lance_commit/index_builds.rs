@@ -103,7 +103,7 @@ impl LanceCommitter {
         if needs_lease {
             let (table_id, kind) = (id.table_id, LeaseKind::Reader(build.base.version));
             let command = Command::AcquireLease { table_id, kind, duration_s: LEASE_DURATION_S };
-            self.cluster.catalog.execute(command).await?;
+            self.cluster.catalog.acquire_revocable_lease(command).await?;
         }
         Ok(())
     }

@@ -254,6 +254,21 @@ impl IndexQueue {
             .is_some_and(|it| it.id == id)
     }
 
+    /// Their commits are then refused, and their indexers stop them.
+    pub fn cancel_builds(&self, table_id: TableId) {
+        let mut state = self.0.lock();
+        if let Some(schedule) = state.schedules.get_mut(&table_id)
+            && (schedule.build.take().is_some() | schedule.rebuild.take().is_some())
+        {
+            state.set_deadline(table_id, Some(Instant::now()));
+        }
+    }
+
+    /// Whether an indexer has asked this node for work within `max_age`.
+    pub fn has_indexer(&self, max_age: Duration) -> bool {
+        self.0.lock().requested_at.is_some_and(|requested_at| requested_at.elapsed() < max_age)
+    }
+
     pub fn has_rebuild(&self, table_id: TableId) -> bool {
         self.0.lock().schedules.get(&table_id).is_some_and(|it| it.find_rebuild().is_some())
     }

@@ -56,7 +56,7 @@ impl StoredFile {
 
     /// The key of an extent of `kind` that holds exactly `range` of the file.
     pub(super) fn get_range_key(&self, range: &Range<u64>, kind: &str) -> ExtentKey {
-        compute_extent_key(&(kind, self, range))
+        compute_extent_key(self.table_id, &(kind, self, range))
     }
 
     pub(crate) fn get_extent_range(&self, extent_index: u64) -> Range<u64> {
@@ -136,7 +136,10 @@ impl PageStore {
     }
 
     fn get_object_size_key(&self, table_id: TableId, key: &str) -> ExtentKey {
-        compute_extent_key(&("object size", table_id, key, self.get_name_epoch(table_id, key)))
+        compute_extent_key(
+            table_id,
+            &("object size", table_id, key, self.get_name_epoch(table_id, key)),
+        )
     }
 
     /// The size of an immutable object. Concurrent calls share one request to the store.

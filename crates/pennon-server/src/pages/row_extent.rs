@@ -50,7 +50,8 @@ impl RowExtent {
     pub fn get_part(&self, offset: u32) -> Self {
         let row_count = self.offsets.len().div_ceil(PART_COUNT) as u32;
         let start = offset - (offset - self.offsets.start) % row_count;
-        let key = xxh3_128_with_seed(&self.key.to_le_bytes(), start.into());
+        let hash = xxh3_128_with_seed(&self.key.to_le_bytes(), start.into());
+        let ExtentKey(key) = ExtentKey::new(self.get_key().get_owner(), hash);
         Self { key, offsets: start..self.offsets.end.min(start.saturating_add(row_count)) }
     }
 

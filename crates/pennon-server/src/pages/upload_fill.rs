@@ -38,7 +38,13 @@ pub enum UploadContents {
 impl UploadPart {
     /// `part_id` is the store's, which differs for other contents.
     pub fn new(table_id: TableId, key: &str, upload_id: &str, index: usize, part_id: &str) -> Self {
-        Self(compute_extent_key(&("upload part", table_id, key, upload_id, index, part_id)).0)
+        Self(
+            compute_extent_key(
+                table_id,
+                &("upload part", table_id, key, upload_id, index, part_id),
+            )
+            .0,
+        )
     }
 
     fn get_size_key(self) -> ExtentKey {
@@ -46,7 +52,10 @@ impl UploadPart {
     }
 
     fn get_extent_key(self, extent_index: u64) -> ExtentKey {
-        compute_extent_key(&("upload extent", self.0, extent_index))
+        compute_extent_key(
+            self.get_size_key().get_owner(),
+            &("upload extent", self.0, extent_index),
+        )
     }
 }
 

@@ -43,6 +43,15 @@ pub fn count_usable_cores(memory_bytes: u64) -> usize {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum UploadingTask {
+    Write,
+    /// A merge or an export.
+    Job,
+}
+
+pub type UploadingTaskGuard = pennon_core::TaskGuard<(pennon_core::TableId, UploadingTask)>;
+
 pub struct NodeRuntime {
     /// Run work here if it computes for more than about 100 µs at a time.
     pub background: BackgroundRuntime,
@@ -50,6 +59,8 @@ pub struct NodeRuntime {
     pub load_threads: PolledThreads,
     pub memory: Arc<MemoryBudget>,
     pub failures: Arc<FailureLog>,
+    /// What may upload a copy of a table's rows. A purge waits for it.
+    pub uploading_tasks: pennon_core::RunningTasks<(pennon_core::TableId, UploadingTask)>,
 }
 
 impl NodeRuntime {
@@ -60,6 +71,7 @@ impl NodeRuntime {
             load_threads: PolledThreads::start("load", core_count, background::yield_to_fetches)?,
             memory: MemoryBudget::new(memory_bytes, cache),
             failures: Arc::default(),
+            uploading_tasks: Default::default(),
         }))
     }
 }

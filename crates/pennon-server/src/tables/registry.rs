@@ -46,6 +46,8 @@ pub struct TableRegistry {
     pub(super) table_memory: TableMemory,
     pub(super) schema_cache: Arc<SchemaCache>,
     commit_listener: CommitListener,
+    /// From the start of the node until it has erased what it missed: the last purge that it has followed.
+    pub(crate) unconfirmed_purge_ms: parking_lot::Mutex<Option<u64>>,
 }
 
 impl TableRegistry {
@@ -73,6 +75,7 @@ impl TableRegistry {
             table_memory,
             schema_cache,
             commit_listener,
+            unconfirmed_purge_ms: Default::default(),
         })
     }
 
@@ -136,6 +139,12 @@ impl TableRegistry {
                 return Ok(table);
             }
             self.cluster.get_table_info(table_id).await?;
+            let last_purge_ms = self.cluster.catalog.read_metadata(|it| it.last_purge_ms);
+            pennon_core::ensure!(
+                self.unconfirmed_purge_ms.lock().is_none_or(|time_ms| time_ms == last_purge_ms),
+                Unavailable,
+                "the node is erasing the rows that were purged while it was down"
+            );
             match (attempt_index == 0).then(|| self.unpack_table(table_id)).flatten() {
                 Some(unpacked) => self.resume_subscription(&unpacked).await?,
                 None => self.cluster.catalog.subscribe(table_id).await?,
@@ -160,7 +169,11 @@ impl TableRegistry {
 
     /// `None` unless the table is closed and has a packed history. It builds no index.
     pub(super) fn unpack_table(&self, table_id: TableId) -> Option<UnpackedTable> {
-        let create_table = |history| Arc::new(Table::new(history, self.schema_cache.clone()));
+        let create_table = |history| {
+            let table = Table::new(history, self.schema_cache.clone());
+            self.cluster.catalog.read_metadata(|metadata| table.follow_purges(metadata));
+            Arc::new(table)
+        };
         let recovery_epoch = self.cluster.catalog.get_recovery_epoch();
         self.closed_tables.unpack_table(table_id, recovery_epoch, create_table)
     }
@@ -270,6 +283,7 @@ impl FeedSink for FeedReceiver {
             table.is_warm.fetch_or(registry.closed_tables.is_warm(table_id), Ordering::Relaxed);
             table
         });
+        registry.cluster.catalog.read_metadata(|metadata| table.follow_purges(metadata));
         table.install_history(&registry, history);
     }
 

@@ -67,6 +67,8 @@ pub struct Table {
     pub(crate) miss_count: AtomicU64,
     /// The lowest version that a read has pinned since [`Self::take_pin_age`], below the head.
     pub(super) lowest_pin: AtomicU64,
+    /// A purge has given up the earlier versions. Only a read below the head loads it.
+    first_version: AtomicU64,
     /// Whether this node is a replica, and has copied what its peers had cached.
     pub(crate) is_warm: AtomicBool,
     /// Set before the subscription ends: the error for requests that still hold this table.
@@ -108,6 +110,7 @@ impl Table {
             refused_fetch_count: AtomicU64::new(0),
             miss_count: AtomicU64::new(0),
             lowest_pin: AtomicU64::new(u64::MAX),
+            first_version: AtomicU64::new(0),
             is_warm: AtomicBool::new(false),
             closing_error: OnceLock::new(),
             head_definition: history.get_head().definition.clone().into(),
@@ -135,6 +138,36 @@ impl Table {
     /// The newest version that this node holds. It is 0 for a table that is only declared.
     pub fn get_version(&self) -> Version {
         Version(self.version.load(Ordering::Acquire))
+    }
+
+    /// Refuses the versions that a purge in `metadata` has given up.
+    pub(crate) fn follow_purges(&self, metadata: &pennon_core::ClusterMetadata) {
+        if let Some(purge) = metadata.tables.get(&self.id).and_then(|info| info.purge.as_ref()) {
+            self.first_version.fetch_max(purge.first_version.0, Ordering::Relaxed);
+        }
+    }
+
+    pub(super) fn get_first_version(&self) -> Version {
+        Version(self.first_version.load(Ordering::Relaxed))
+    }
+
+    #[inline]
+    pub(super) fn check_not_purged(&self, version: Version) -> Result<()> {
+        let first_version = self.get_first_version();
+        pennon_core::ensure!(
+            version >= first_version,
+            VersionNotFound,
+            "a purge has given up version {version} of the table with id {}; the oldest retained is {first_version}",
+            self.id
+        );
+        Ok(())
+    }
+
+    /// Whether the index may still name the pages of a version that a purge has given up.
+    pub(crate) async fn has_purged_versions(&self) -> bool {
+        let Some(index) = self.head_index.load_full() else { return false };
+        index.read(|index| index.get_locator().get_oldest_version()).await
+            < self.get_first_version()
     }
 
     /// Counts a fetch that this node answers. `select_row_id` gets a counter, by which it should vary
@@ -344,7 +377,7 @@ impl Table {
                 version = versions.find(is_write).unwrap_or(version);
             }
             // The index needs the deltas that it has not applied.
-            version.max(size_limit_version).min(index_version)
+            version.max(size_limit_version).max(self.get_first_version()).min(index_version)
         });
         let mut released_fragments = Vec::new();
         while oldest_version < end_version {

@@ -133,13 +133,19 @@ impl TableRegistry {
         }
     }
 
-    /// Any retained version: a recent one from memory, an older one from the catalog.
-    pub async fn get_table_state(&self, table: &Table, version: Version) -> Result<TableState> {
-        // A read of the state alone is no pin of the version's rows.
-        if !(Version::FIRST..=table.get_version()).contains(&version) {
+    /// Afterwards this node holds `version` or a later one. It is no pin, so `version` need not be retained.
+    pub async fn wait_for_version(&self, table: &Table, version: Version) -> Result<()> {
+        if table.check_open().is_err() || !(Version::FIRST..=table.get_version()).contains(&version)
+        {
             self.resolve_version(table, VersionSelector::Pinned(version)).await?;
         }
-        table.check_open()?;
+        Ok(())
+    }
+
+    /// Any retained version: a recent one from memory, an older one from the catalog.
+    pub async fn get_table_state(&self, table: &Table, version: Version) -> Result<TableState> {
+        self.wait_for_version(table, version).await?;
+        table.check_not_purged(version)?;
         match table.get_history().get_state(version) {
             Some(state) => Ok(state),
             None => {
@@ -151,7 +157,11 @@ impl TableRegistry {
 
     /// As [`Self::get_table_state`], for the version that a write has read. It need not be retained.
     pub async fn get_base_state(&self, table: &Table, version: Version) -> Result<TableState> {
-        self.resolve_version(table, VersionSelector::Pinned(version)).await?;
+        self.wait_for_version(table, version).await?;
+        let result = table.check_not_purged(version);
+        result.map_err(|cause| {
+            pennon_core::error!(Expired, "the read version has expired: {cause}")
+        })?;
         match table.get_history().get_state(version) {
             Some(state) => Ok(state),
             None => self.cluster.catalog.get_base_state(table.get_id(), version).await,
@@ -240,9 +250,12 @@ impl Table {
             VersionNotFound,
             "version {version} of the table with id {table_id} does not exist; the latest is {head_version}"
         );
-        // Few fetches write this.
-        if version < head_version && version.0 < self.lowest_pin.load(Relaxed) {
-            self.lowest_pin.fetch_min(version.0, Relaxed);
+        if version < head_version {
+            self.check_not_purged(version)?;
+            // Few fetches write this.
+            if version.0 < self.lowest_pin.load(Relaxed) {
+                self.lowest_pin.fetch_min(version.0, Relaxed);
+            }
         }
         Ok(version)
     }

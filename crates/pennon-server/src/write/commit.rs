@@ -25,7 +25,7 @@ use super::{
 use crate::{
     fetch::FetchedRows,
     pages::Schemas,
-    runtime::{InStage, Stage},
+    runtime::{InStage, Stage, UploadingTask, UploadingTaskGuard},
     tables::Table,
 };
 
@@ -67,6 +67,7 @@ pub struct Write<'a> {
     pub row_ttl: Option<&'a RowTtl>,
     /// That of the first claim, which a step that restarts for memory inherits.
     sequence_number: OnceLock<SequenceNumber>,
+    _task_guard: UploadingTaskGuard,
 }
 
 impl<'a> Write<'a> {
@@ -78,7 +79,7 @@ impl<'a> Write<'a> {
     ) -> Result<Self> {
         let table = writer.tables.open_table(options.table_id).in_stage(Stage::Index).await?;
         let version = options.base_version.unwrap_or(Version::FIRST);
-        writer.tables.resolve_version(&table, VersionSelector::Pinned(version)).await?;
+        writer.tables.wait_for_version(&table, version).await?;
         Ok(Self {
             writer,
             table,
@@ -88,6 +89,10 @@ impl<'a> Write<'a> {
             message_bytes: 0,
             row_ttl: None,
             sequence_number: OnceLock::new(),
+            _task_guard: writer
+                .runtime
+                .uploading_tasks
+                .start_task((options.table_id, UploadingTask::Write)),
         })
     }
 

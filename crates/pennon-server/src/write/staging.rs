@@ -191,7 +191,9 @@ impl<'a> FileStager<'a> {
         let upload = async {
             let _upload_guard = writer.admission.record_upload(info.id);
             if may_share && data.len() <= SharedUploader::MAX_FILE_BYTES {
-                let (object_id, offset) = writer.shared_uploader.upload(data.clone()).await?;
+                let owner = pennon_store::FileOwner::from_location(&info.location);
+                let (object_id, offset) =
+                    writer.shared_uploader.upload(owner, data.clone()).await?;
                 return Ok(FileLocation::Shared { object_id, offset });
             }
             let key = layout::get_standalone_object_key(&info.location, file.id);

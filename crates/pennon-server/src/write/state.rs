@@ -73,7 +73,7 @@ pub struct Writer {
     pub(super) waiting_messages: WaitingMessages,
     pub(super) threads: PolledThreads,
     pub(super) submission_thread: SubmissionThread,
-    pub(super) shared_uploader: SharedUploader,
+    pub(crate) shared_uploader: SharedUploader,
     pub(super) spools: Arc<SpoolDirectory>,
     /// A large write is split into files of at most this many bytes of rows.
     pub(super) max_file_bytes: usize,

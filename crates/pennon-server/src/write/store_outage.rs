@@ -36,7 +36,7 @@ impl Writer {
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                _ = timer.tick() => uploads.push(self.shared_uploader.upload(Bytes::from_static(b"probe"))),
+                _ = timer.tick() => uploads.push(self.shared_uploader.upload(Default::default(), Bytes::from_static(b"probe"))),
                 Some(result) = uploads.next() => if result.is_ok() { break },
             }
         }

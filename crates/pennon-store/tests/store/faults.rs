@@ -112,11 +112,13 @@ async fn shared_uploads_continue_after_a_panic_of_the_dispatcher() {
     uploader.set_node_count(usize::MAX);
     let mut results = Vec::new();
     for _ in 0..5 {
-        results.push(uploader.upload("data".into()).await.map_err(|error| error.kind));
+        results.push(
+            uploader.upload(Default::default(), "data".into()).await.map_err(|error| error.kind),
+        );
     }
     assert_eq!(results.last(), Some(&Err(ErrorKind::Unavailable)));
     uploader.set_node_count(1);
-    uploader.upload("data".into()).await.unwrap();
+    uploader.upload(Default::default(), "data".into()).await.unwrap();
 }
 
 #[tokio::test]

@@ -136,9 +136,12 @@ async fn outage_is_unavailable_after_few_attempts_and_ends_cleanly() {
     let uploader = SharedUploader::new(store.clone());
     assert_eq!(store.get("key", Demand).await.unwrap_err().kind, ErrorKind::Unavailable);
     assert!(simulator.get_counters().read_count < 20);
-    assert_eq!(uploader.upload("data".into()).await.unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(
+        uploader.upload(Default::default(), "data".into()).await.unwrap_err().kind,
+        ErrorKind::Unavailable
+    );
     simulator.set_behavior(Behavior::IDEAL).unwrap();
-    uploader.upload("data".into()).await.unwrap();
+    uploader.upload(Default::default(), "data".into()).await.unwrap();
     simulator.stop().await;
     assert_eq!(store.get("key", Demand).await.unwrap_err().kind, ErrorKind::Unavailable);
 }
@@ -199,7 +202,8 @@ async fn concurrent_files_share_puts_and_are_readable_where_reported() {
     let run_writer = async |writer: usize| {
         for commit in 0..10 {
             let data = generate_bytes(writer * 10 + commit, 100 + writer * 7);
-            let (object_id, offset) = uploader.upload(data.clone()).await.unwrap();
+            let (object_id, offset) =
+                uploader.upload(Default::default(), data.clone()).await.unwrap();
             let (key, range) =
                 (get_shared_object_key(object_id), offset..offset + data.len() as u64);
             assert_eq!(store.get_range(&key, range, Demand).await.unwrap(), data);
@@ -216,7 +220,7 @@ async fn callers_that_wait_for_a_put_are_woken_together_and_share_it() {
         tokio::time::sleep(Duration::from_millis(writer_index)).await;
         uploader.wait_for_next_put(4).await;
         let woken_at = tokio::time::Instant::now();
-        let (object_id, _) = uploader.upload("data".into()).await.unwrap();
+        let (object_id, _) = uploader.upload(Default::default(), "data".into()).await.unwrap();
         assert_eq!(woken_at.elapsed(), Duration::ZERO);
         (woken_at, object_id)
     };

@@ -83,6 +83,12 @@ pub enum AdminCommand {
         #[command(flatten)]
         target: Target,
     },
+    /// Erases a table's deleted and overwritten rows from the store and all nodes, and gives up its earlier versions
+    Purge {
+        table: String,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Adopts a Lance table of the cluster's bucket in place
     Register {
         table: String,
@@ -157,6 +163,7 @@ pub async fn run_command(command: AdminCommand) -> Result<()> {
         AdminCommand::Retention { table, retention_s, target } => {
             tables::set_retention(&target, &table, retention_s).await
         }
+        AdminCommand::Purge { table, target } => tables::purge_table(&target, &table).await,
         AdminCommand::Register { table, location, primary_key, target } => {
             let client = target.connect().await?;
             Ok(client.register_table(&table, &location, primary_key.as_deref()).await.map(drop)?)

@@ -151,3 +151,19 @@ pub async fn set_retention(target: &Target, identifier: &str, retention_s: u64) 
     let set_retention = |table_id| Command::SetRetention { table_id, retention_s };
     Ok(client.execute_on_named_table(identifier, set_retention).await.map(drop)?)
 }
+
+pub async fn purge_table(target: &Target, identifier: &str) -> Result<()> {
+    let client = target.connect().await?;
+    let table_id = client.resolve_table(identifier).await?.info.id;
+    let report = client.get_table(table_id).purge().await?;
+    if target.json {
+        return super::output::print_json(&report);
+    }
+    let expired_versions = report.expired_versions.map(|(first, last)| format!("{first}-{last}"));
+    let down_node_ids = Some(report.down_node_ids).filter(|ids| !ids.is_empty());
+    print_rows(
+        target,
+        ["expired_versions", "first_retained_version", "down_nodes"],
+        [[json!(expired_versions), json!(report.first_retained_version), json!(down_node_ids)]],
+    )
+}

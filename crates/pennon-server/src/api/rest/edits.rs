@@ -1,6 +1,6 @@
-//! Routes that delete rows by a filter or by their age, and that add columns.
+//! Routes that delete rows by a filter or by their age, that erase them, and that add columns.
 
-use axum::{Json, body::Body};
+use axum::{Json, body::Body, http::StatusCode};
 use pennon_core::{Permission, RowTtl, error};
 use pennon_lance::namespace_models::DeleteFromTableRequest;
 use pennon_proto::{catalog::Command, service::WriteOperation};
@@ -14,6 +14,7 @@ use super::{
     rows::{has_base_version, write_operation},
     write_target::resolve_write_target,
 };
+use crate::api::purge::poll_purge;
 use crate::{jobs::row_expiry::check_ttl, write::MAX_NEW_COLUMNS_BYTES};
 
 pub(super) async fn delete_matching_rows(
@@ -69,4 +70,29 @@ pub(super) async fn set_ttl(
     let build_command = |table_id| Command::SetRowTtl { table_id, ttl: ttl.clone() };
     call.execute_table_command(Permission::Write, build_command).await?;
     Ok(Json(json!({})))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct PurgeRequest {
+    purge_id: Option<u64>,
+}
+
+/// Answers 202 with a `purge_id` for the next request if the purge takes longer than a proxy may wait.
+pub(super) async fn purge_table(
+    JsonCall(call, request): JsonCall<PurgeRequest>,
+) -> ApiResult<(StatusCode, Json<Value>)> {
+    const MAX_WAIT: std::time::Duration = std::time::Duration::from_secs(20);
+    let (table_id, started_at) =
+        (call.resolve_table(Permission::Admin).await?.id, std::time::Instant::now());
+    // A JSON number holds 53 bits.
+    let purge_id = request.purge_id.unwrap_or_else(|| rand::random_range(1..1 << 53));
+    while started_at.elapsed() < MAX_WAIT {
+        if let Some(report) =
+            poll_purge(&call.services, &call.principal, table_id, purge_id).await?
+        {
+            return Ok((StatusCode::OK, Json(json!(report))));
+        }
+    }
+    Ok((StatusCode::ACCEPTED, Json(json!({"purge_id": purge_id}))))
 }

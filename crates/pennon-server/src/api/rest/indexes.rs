@@ -54,7 +54,8 @@ pub(super) async fn create_index(
         ascii_folding: request.ascii_folding,
     };
     let (column, index_type) = (request.column, request.index_type);
-    let index = IndexRequest { column, index_type, vector_options, text_options };
+    let index =
+        IndexRequest { is_rebuild: false, column, index_type, vector_options, text_options };
     let name = request.name.unwrap_or_else(|| index.format_default_name());
     let table_id = call.resolve_table(Permission::Write).await?.id;
     authorize_index_change(&call.services, &call.principal, table_id, name, Some(index)).await?;

@@ -147,6 +147,7 @@ fn build_router(services: Arc<Services>) -> Router<Service> {
         .route("/insert", accept_parameters(post(rows::insert_rows), &[ROW_WRITE, &["mode"]]))
         .route("/merge_insert", accept_parameters(post(rows::merge_rows), &[ROW_WRITE, MERGE]))
         .route("/delete", accept_parameters(post(edits::delete_matching_rows), &[ROW_WRITE]))
+        .route("/purge", accept_parameters(post(edits::purge_table), &[]))
         .route("/set_ttl", accept_parameters(post(edits::set_ttl), &[IDEMPOTENCY]))
         .route(
             "/add_null_columns",

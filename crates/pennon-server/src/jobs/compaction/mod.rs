@@ -5,6 +5,7 @@
 
 mod chunks;
 mod cold_queue;
+mod forced_merges;
 mod output_copy;
 mod planner;
 #[cfg(test)]
@@ -27,7 +28,6 @@ use pennon_core::{
 use pennon_store::Store;
 use tokio::{task::JoinSet, time::Instant};
 
-pub use self::planner::find_next_merge_time_ms;
 use self::{
     cold_queue::{ColdQueue, Urgency, get_urgency},
     planner::{
@@ -36,11 +36,12 @@ use self::{
     },
     row_ranges::RowRanges,
 };
+pub use self::{forced_merges::rewrite_files, planner::find_next_merge_time_ms};
 use crate::{
     cluster::ClusterView,
     lance_commit::{IndexQueue, RunningBuild},
     pages::{ExtentShards, FragmentPages, PageStore},
-    runtime::{MemoryClass, NodeRuntime, catch_panic},
+    runtime::{MemoryClass, NodeRuntime, UploadingTask, catch_panic},
     tables::Table,
     tables::TableRegistry,
     write::Writer,
@@ -452,7 +453,9 @@ impl Scheduler {
         self.large_merge_count += usize::from(is_large);
         let (compactor, table, state) = (self.compactor.clone(), table.clone(), state.clone());
         let handle = compactor.runtime.background.select_merge_handle(work_bytes).clone();
+        let guard = compactor.runtime.uploading_tasks.start_task((table_id, UploadingTask::Job));
         let merge = async move {
+            let _guard = guard;
             let merge =
                 stall_policy.run_merge(rewrite::merge_fragments(&compactor, &table, &state, plan));
             let result =

@@ -57,6 +57,14 @@ pub struct Exporter {
     pub requests_per_s: u32,
 }
 
+/// Exports the newest archived version, whether or not that is due. Returns the exported version.
+pub async fn export_table_now(
+    exporter: &Exporter,
+    table_id: TableId,
+) -> pennon_core::Result<Version> {
+    export_archived_version(exporter, table_id, &mut ExportProgress::default()).await
+}
+
 /// Runs until it is dropped.
 pub async fn run(exporter: Arc<Exporter>) {
     let Some(request_interval) = Duration::from_secs(1).checked_div(exporter.requests_per_s) else {

@@ -19,7 +19,11 @@ use super::{
     directory::ManifestKinds,
     writer::{CopyIds, ExportWriter, ManifestRole},
 };
-use crate::{cluster::ClusterView, tables::LazyDelta};
+use crate::{
+    cluster::ClusterView,
+    runtime::{UploadingTask, UploadingTaskGuard},
+    tables::LazyDelta,
+};
 
 /// It bounds the duration of one export.
 pub const LEASE_DURATION_S: u64 = 900;
@@ -43,6 +47,7 @@ pub(super) struct TableExport<'a> {
     pub info: Arc<TableInfo>,
     pub status: TableStatus,
     pub writer: ExportWriter,
+    _task_guard: UploadingTaskGuard,
 }
 
 /// Exports the newest archived version, and fences a directory that Lance could still write.
@@ -216,6 +221,7 @@ impl<'a> TableExport<'a> {
         priority: Priority,
     ) -> Result<Self> {
         let Exporter { cluster, runtime, store, .. } = exporter;
+        let task_guard = runtime.uploading_tasks.start_task((table_id, UploadingTask::Job));
         let status = cluster.catalog.get_table_status(table_id).await?;
         let info = cluster.get_table_info(table_id).await?;
         let directory = Directory::new_empty(store, &runtime.memory, &info.location, priority);
@@ -225,7 +231,7 @@ impl<'a> TableExport<'a> {
         let reusable_ids = last_export.map(|(_, copy_ids)| copy_ids.clone()).unwrap_or_default();
         let writer =
             ExportWriter::new(directory, cluster.create_file_namer(table_id), reusable_ids);
-        Ok(Self { exporter, info, status, writer })
+        Ok(Self { exporter, info, status, writer, _task_guard: task_guard })
     }
 
     pub async fn check_no_fork(&mut self) -> Result<()> {
@@ -302,11 +308,11 @@ impl<'a> TableExport<'a> {
         let (catalog, table_id) = (&self.exporter.cluster.catalog, self.info.id);
         let kind = LeaseKind::Reader(version);
         let acquire = Command::AcquireLease { table_id, kind, duration_s: LEASE_DURATION_S };
-        let lease_id = match catalog.execute(acquire.clone()).await {
+        let lease_id = match catalog.acquire_revocable_lease(acquire.clone()).await {
             // With a short retention, only the export can still pin the archived version.
             Err(error) if error.kind == ErrorKind::VersionNotFound => {
                 self.protect_objects(version, Vec::new()).await?;
-                catalog.execute(acquire).await?.into_lease()?
+                catalog.acquire_revocable_lease(acquire).await?.into_lease()?
             }
             result => result?.into_lease()?,
         };

@@ -1,5 +1,5 @@
 """A registered table is dropped. Its owner empties the directory, moves a deregistered table there,
-and waits for the purge, as no table can be registered at that location before it. The purge deletes
+and waits for the final deletion, as no table can be registered at that location before it. The final deletion deletes
 the moved table's manifest and data files. With --control plain Lance wrote the moved table.
 """
 
@@ -54,7 +54,7 @@ with Cluster(*SMALL_CLUSTER, *(f"--catalog-set={setting}" for setting in SETTING
     assert read_ids() == [1, 2, 3]
     assert wait_until(
         lambda: cluster.metric(cluster.catalogs[0], "pennon_cleanup_backlog_tables") == 0, 40
-    ), "no purge within 40 s"
+    ), "no final deletion within 40 s"
     ids, _ = attempt(read_ids)
     finish(
         ids == [1, 2, 3],

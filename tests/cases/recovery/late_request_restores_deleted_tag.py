@@ -1,4 +1,4 @@
-"""A purge creates a registered tag from its backup. The store delays the first such request, a
+"""A final deletion creates a registered tag from its backup. The store delays the first such request, a
 repeat succeeds, and Lance deletes the tag. The delayed request then creates it again. With --control
 that request never arrives.
 """
@@ -8,7 +8,7 @@ import copy
 from support.harness import IS_CONTROL, finish
 from support.registered_tags import (
     fail_deregistration,
-    purge_table,
+    drop_and_list_tags,
     refuse_requests,
     start_proxied_cluster,
 )
@@ -24,7 +24,7 @@ def delay_first_creation(handler):
 with start_proxied_cluster() as (cluster, proxy):
     tags, delayed_handlers = fail_deregistration(cluster, proxy), []
     refuse_requests(proxy, delay_first_creation)
-    purge_table(cluster, tags)
+    drop_and_list_tags(cluster, tags)
     tags.delete("deleted")
     [handler] = delayed_handlers
     if not IS_CONTROL:

@@ -1,5 +1,5 @@
 """A table is registered with a tag of 240 bytes, and dropped. The store refuses a path segment over
-255 bytes, as MinIO does, so the purge cannot look for the tag's backup, and the directory stays
+255 bytes, as MinIO does, so the final deletion cannot look for the tag's backup, and the directory stays
 fenced. With --control the tag has 200 bytes.
 """
 
@@ -21,9 +21,9 @@ with start_proxied_cluster() as (cluster, proxy):
     tags.create("x" * (200 if IS_CONTROL else 240), 1)
     cluster.post("table/t/register", {"location": URI}).raise_for_status()
     cluster.post("table/t/drop").raise_for_status()
-    is_purged = poll_until(lambda: lance.dataset(URI, storage_options=options).version == 1, 35)
+    is_deleted = poll_until(lambda: lance.dataset(URI, storage_options=options).version == 1, 35)
     finish(
-        bool(is_purged),
+        bool(is_deleted),
         "the fence is removed",
-        is_purged or cluster.read_log(cluster.voters[0])[-500:],
+        is_deleted or cluster.read_log(cluster.voters[0])[-500:],
     )

@@ -1,4 +1,4 @@
-"""The store delays one DELETE of a dropped table's purge by 8 s. The leader's retry succeeds after
+"""The store delays one DELETE of a dropped table's final deletion by 8 s. The leader's retry succeeds after
 its 5 s timeout and frees the location. A backup is copied there and registered, and the delayed
 request then deletes its data file. With --control the store delays nothing.
 """
@@ -34,7 +34,7 @@ def delay_first_deletion(method, path, body, headers):
 
 
 with Cluster(*SMALL_CLUSTER) as cluster:
-    # These settings only shorten the wait for the purge.
+    # These settings only shorten the wait for the final deletion.
     proxy = start_store_proxy(
         cluster, cluster.catalogs[0], "--transaction-lifetime-s=10", "--cleanup-interval-ms=1000"
     )

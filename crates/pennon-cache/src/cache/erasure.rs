@@ -1,0 +1,46 @@
+//! Removing extents so that the cache file no longer holds their bytes.
+
+use std::collections::HashSet;
+
+use pennon_core::Result;
+
+use super::PageCache;
+use crate::{ExtentKey, ram::EntryId};
+
+impl PageCache {
+    /// The extents that `is_selected` accepts, of which either tier holds a record. It blocks for time
+    /// proportional to the number of entries.
+    pub fn list_keys(&self, is_selected: impl Fn(ExtentKey) -> bool) -> HashSet<ExtentKey> {
+        let mut keys = HashSet::new();
+        self.ram
+            .visit_entries(|id| keys.extend(Some(id.get_key()).filter(|key| is_selected(*key))));
+        self.disk.iter().for_each(|disk| keys.extend(disk.list_keys(&is_selected)));
+        keys
+    }
+
+    /// As [`Self::remove`] for each, also for the single records of an extent that is not cached whole.
+    /// It blocks as [`Self::list_keys`] does.
+    pub fn remove_all(&self, keys: &HashSet<ExtentKey>) {
+        for &key in keys {
+            *self.revisions.lock_revision(key) += 1;
+            if let Some(disk) = &self.disk {
+                disk.remove_extent(key);
+            }
+            self.ram.remove_entry(EntryId::for_extent(key));
+        }
+        self.ram.visit_entries(|id| {
+            if keys.contains(&id.get_key()) {
+                self.ram.remove_entry(id);
+            }
+        });
+    }
+
+    /// Returns once the cache file holds no byte of an extent that was removed, evicted or moved before the
+    /// call. Writes go on between its regions.
+    pub async fn erase_free_space(&self) -> Result<()> {
+        match &self.disk {
+            Some(disk) => disk.erase_free_space().await,
+            None => Ok(()),
+        }
+    }
+}

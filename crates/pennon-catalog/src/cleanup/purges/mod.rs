@@ -1,0 +1,127 @@
+//! Erasing from the store what a committed purge has given up.
+//!
+//! Every step only removes what no retained version can name, so it is safe to repeat, also beside a
+//! deposed leader. The pending purges share one scan of the shared objects and of the archive.
+
+mod archive_blocks;
+mod shared_files;
+mod table_directory;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use pennon_core::{Error, PurgeState, Result, TableId, TableInfo, error};
+use pennon_store::{ObjectInfo, Priority};
+
+use super::Cleaner;
+use crate::{
+    leader_handle::LeaderHandle,
+    ownership::claim_bucket,
+    state::{CatalogState, Record, TableRecord},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Each request to the store has its own retries.
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+struct PendingPurge {
+    state: PurgeState,
+    info: Arc<TableInfo>,
+    table: Arc<TableRecord>,
+}
+
+/// The purges that have failed for a reason of their own.
+type Failures = BTreeMap<TableId, Error>;
+
+impl Cleaner<'_> {
+    /// Runs until it is dropped.
+    pub(super) async fn run_purges(&self) {
+        let mut attempt_counts = BTreeMap::<TableId, usize>::new();
+        loop {
+            tokio::time::sleep(if attempt_counts.is_empty() { POLL_INTERVAL } else { RETRY_DELAY })
+                .await;
+            let Some(state) = self.find_state_with_purges() else { continue };
+            let (purges, mut failures) = list_ready_purges(&state);
+            let finished_ids =
+                Vec::from_iter(failures.keys().copied().chain(purges.iter().map(|it| it.info.id)));
+            let pending_purges = state.pending_purges.clone();
+            drop(state);
+            let result = self.erase_purged_data(&purges, &mut failures).await;
+            for table_id in finished_ids {
+                let error = failures.remove(&table_id).or_else(|| result.clone().err());
+                let attempt_count = attempt_counts.remove(&table_id).unwrap_or(0) + 1;
+                if let Some(error) = &error {
+                    super::report_failure("purge a table", Err(error.clone()));
+                    if error.kind.is_transient() && attempt_count < MAX_ATTEMPT_COUNT {
+                        attempt_counts.insert(table_id, attempt_count);
+                        continue;
+                    }
+                }
+                let record = Record::FinishPurge(table_id, pending_purges[&table_id], error);
+                let result = self.leader.sequencer.submit_record(record).await;
+                super::report_failure("finish a purge", result.map(drop));
+            }
+        }
+    }
+
+    fn find_state_with_purges(&self) -> Option<CatalogState> {
+        let state = self.leader.context.replica.state.lock();
+        (!state.pending_purges.is_empty()).then(|| state.clone())
+    }
+
+    async fn erase_purged_data(
+        &self,
+        purges: &[PendingPurge],
+        failures: &mut Failures,
+    ) -> Result<()> {
+        if purges.is_empty() {
+            return Ok(());
+        }
+        claim_bucket(self.leader).await?;
+        let mut checked_purges = Vec::new();
+        for purge in purges {
+            match self.erase_directory(purge).await {
+                Ok(()) => checked_purges.push(purge),
+                Err(error) => drop(failures.insert(purge.info.id, error)),
+            }
+        }
+        let (shared_failures, ()) = tokio::try_join!(
+            self.erase_shared_files(&checked_purges),
+            archive_blocks::erase_archive_blocks(self.leader, &checked_purges),
+        )?;
+        failures.extend(shared_failures);
+        Ok(())
+    }
+}
+
+/// A purge waits for the archive that no longer names the versions that it gave up.
+fn list_ready_purges(state: &CatalogState) -> (Vec<PendingPurge>, Failures) {
+    let (mut purges, mut failures) = (Vec::new(), Failures::new());
+    for (&table_id, &purge) in &state.pending_purges {
+        match state.tables.get(&table_id).zip(state.metadata.tables.get(&table_id)) {
+            Some((table, _)) if table.needs_new_archive() => {}
+            Some((table, info)) => {
+                purges.push(PendingPurge { state: purge, info: info.clone(), table: table.clone() })
+            }
+            None => drop(failures.insert(
+                table_id,
+                error!(TableNotFound, "table {table_id} was removed during its purge"),
+            )),
+        }
+    }
+    (purges, failures)
+}
+
+/// The next page of a listing, which is empty at its end.
+async fn list_next_page(
+    leader: &LeaderHandle,
+    prefix: &str,
+    cursor: &mut String,
+) -> Result<Vec<ObjectInfo>> {
+    // A restore may have taken the bucket over during a long scan.
+    leader.context.bucket.check_not_fenced()?;
+    leader.context.bucket.wait_for_write_access().await?;
+    let page = leader.context.store.list_page(prefix, Some(cursor), Priority::Maintenance).await?;
+    page.last().inspect(|object| cursor.clone_from(&object.key));
+    Ok(page)
+}

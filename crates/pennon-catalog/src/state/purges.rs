@@ -1,0 +1,212 @@
+//! Giving up a table's old versions at once, so that cleanup may erase their files without its delays.
+//!
+//! Those delays let requests that have read an old version finish. Here they are refused instead: a tag
+//! or a lease by [`Retention::first_version`](super::Retention), a merge by the version that it has read,
+//! and a write by the epoch of its files. A rollback holds a lease. The first retained version is
+//! exported, and therefore archived, so no restore continues from an earlier one.
+
+use pennon_core::{
+    CompactionIntent, Delta, Error, FileLocation, PurgeState, Result, TableId, Version, ensure,
+    error,
+};
+use pennon_proto::catalog::{LeaseKind, MetadataChange};
+use serde::{Deserialize, Serialize};
+
+use super::{CatalogState, TableRecord};
+
+/// Of a table whose purge has ever started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PurgeRecord {
+    start_version: Version,
+    upload_floor_ms: u64,
+    /// The last Lance commit that may have added the files of an old version.
+    replacement_version: Version,
+    /// The store holds nothing that only earlier versions need.
+    pub erased_version: Version,
+    /// Why the leader has given up the last purge.
+    pub error: Option<Error>,
+}
+
+impl PurgeRecord {
+    pub(super) fn record_delta(&mut self, delta: &Delta) {
+        if delta.is_table_level() && !delta.change.added_fragments.is_empty() {
+            self.replacement_version = delta.version;
+        }
+    }
+}
+
+impl CatalogState {
+    /// Fails if a client needs a version below `end_version`, or has suspended compaction.
+    pub fn check_purge(&self, table_id: TableId, end_version: Version) -> Result<()> {
+        let (table, info) = (self.get_table(table_id)?, self.get_table_info(table_id)?);
+        let name = &info.name;
+        table.check_not_frozen()?;
+        if let Some((tag, version)) = info.tags.iter().find(|it| *it.1 < end_version) {
+            return Err(error!(
+                InvalidInput,
+                "tag {tag:?} retains version {version} of table {name}; delete the tag, and repeat the purge"
+            ));
+        }
+        for lease in table.leases.values().filter(|lease| !lease.is_revocable) {
+            let effect = match lease.kind {
+                LeaseKind::Reader(version) if version >= end_version => continue,
+                LeaseKind::Reader(version) => format!("retains version {version}"),
+                _ => "suspends the compaction".to_owned(),
+            };
+            let remaining_s = lease.expires_at_ms.saturating_sub(self.floors.clock_ms) / 1000;
+            return Err(error!(
+                InvalidInput,
+                "a lease {effect} of table {name}, for {remaining_s} s unless it is renewed; repeat the purge after it has ended"
+            ));
+        }
+        Ok(())
+    }
+
+    pub(super) fn start_purge(
+        &mut self,
+        table_id: TableId,
+        start_version: Version,
+        upload_floor_ms: u64,
+    ) -> Result<()> {
+        self.check_purge(table_id, Version(u64::MAX))?;
+        let record = self.get_table_mut(table_id)?.purge.get_or_insert_default();
+        record.start_version = record.start_version.max(start_version);
+        record.upload_floor_ms = record.upload_floor_ms.max(upload_floor_ms);
+        Ok(())
+    }
+
+    pub(super) fn commit_purge(
+        &mut self,
+        table_id: TableId,
+        checked_version: Version,
+        first_version: Version,
+        upload_floor_ms: u64,
+    ) -> Result<()> {
+        self.check_purge(table_id, first_version)?;
+        let table = self.get_table_mut(table_id)?;
+        let status = table.get_status();
+        let record = table.purge.as_mut().filter(|it| it.upload_floor_ms >= upload_floor_ms);
+        let record = record.ok_or_else(|| error!(InvalidInput, "the purge has not started"))?;
+        ensure!(
+            record.replacement_version <= checked_version,
+            Conflict,
+            "version {} has replaced the table's files during the purge; repeat the purge",
+            record.replacement_version
+        );
+        ensure!(
+            Some(first_version) <= status.exported_version
+                && first_version <= status.archived_version,
+            InvalidInput,
+            "version {first_version} is not exported"
+        );
+        record.error = None;
+        table.expire_versions_before(first_version);
+
+        let mut purge =
+            self.get_table_info(table_id)?.purge.as_deref().copied().unwrap_or_default();
+        purge.first_version = purge.first_version.max(first_version);
+        purge.upload_floor_ms = purge.upload_floor_ms.max(upload_floor_ms);
+        self.update_table_info(table_id, |info| info.purge = Some(purge.into()));
+        self.pending_purges.insert(table_id, purge);
+        self.outcomes.redact_rejections(table_id);
+        self.truncate_deregistered_histories(table_id)?;
+        self.erased_log_end_index = self.erased_log_end_index.max(self.entry_index + 1);
+        Ok(())
+    }
+
+    /// The directory may have left the catalog and come back. Its earlier record lasts for some minutes.
+    fn truncate_deregistered_histories(&mut self, table_id: TableId) -> Result<()> {
+        let location = self.get_table_info(table_id)?.location.clone();
+        for (removed_id, removed) in &self.removed_tables.clone() {
+            if removed.location == location && !removed.is_dropped {
+                let table = std::sync::Arc::make_mut(&mut self.removed_tables[removed_id].table);
+                table.truncate_history(table.get_version());
+                self.outcomes.redact_rejections(*removed_id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Does nothing if a later purge of the table is pending.
+    pub(super) fn finish_purge(
+        &mut self,
+        table_id: TableId,
+        purge: PurgeState,
+        error: Option<Error>,
+    ) {
+        if self.pending_purges.get(&table_id) != Some(&purge) {
+            return;
+        }
+        self.pending_purges.remove(&table_id);
+        if let Some(record) = self.get_table_mut(table_id).ok().and_then(|it| it.purge.as_mut()) {
+            if error.is_none() {
+                record.erased_version = purge.first_version;
+            }
+            record.error = error;
+        }
+        let finished_at_ms = self.floors.clock_ms.max(self.metadata.last_purge_ms + 1);
+        let purge = PurgeState { finished_at_ms, ..purge };
+        self.update_table_info(table_id, |info| info.purge = Some(purge.into()));
+        self.record_purge_time(finished_at_ms);
+    }
+
+    pub(super) fn record_purge_time(&mut self, finished_at_ms: u64) {
+        if finished_at_ms > self.metadata.last_purge_ms {
+            self.change_metadata(MetadataChange::LastPurge(finished_at_ms));
+        }
+    }
+}
+
+impl TableRecord {
+    fn expire_versions_before(&mut self, version: Version) {
+        let is_kept = |kind| !matches!(kind, LeaseKind::Reader(leased) if leased < version);
+        self.leases = self.leases.clone().into_iter().filter(|it| is_kept(it.1.kind)).collect();
+        self.pins = self.pins.clone().into_iter().filter(|it| it.0 >= version).collect();
+        self.unarchived_excerpts.clear();
+        if self.history.get_oldest_version() < version {
+            self.truncate_history(version);
+        }
+        // The archive starts again from memory, which a bulk load may have truncated further.
+        self.retention.give_up_versions(self.history.get_oldest_version(), version);
+    }
+
+    /// Whether the archive still has the blocks of versions that a purge has given up. The history in
+    /// memory must then stay whole.
+    pub fn needs_new_archive(&self) -> bool {
+        self.archive.purged_version < self.retention.purged_version
+    }
+
+    /// The output of an earlier merge may hold rows that were deleted before the purge.
+    pub(super) fn check_merge_after_purge(&self, compaction: &CompactionIntent) -> Result<()> {
+        ensure!(
+            self.purge.as_ref().is_none_or(|it| compaction.read_version >= it.start_version),
+            Expired,
+            "the compaction read version {}, which precedes a purge",
+            compaction.read_version
+        );
+        Ok(())
+    }
+
+    pub(super) fn get_purge_floor_ms(&self) -> u64 {
+        self.purge.as_ref().map_or(0, |record| record.upload_floor_ms)
+    }
+
+    /// An erased range has no deletion mark, so a Lance commit may name an old one only where the head does.
+    pub(super) fn check_shared_files_after_purge(&self, delta: &Delta) -> Result<()> {
+        let floor_ms = self.get_purge_floor_ms();
+        for fragment in delta.change.added_fragments.iter().map(|state| &state.fragment) {
+            let head_fragment = self.history.get_head().fragments.get(&fragment.id);
+            let head_files = head_fragment.map_or(&[][..], |state| &state.fragment.files);
+            for file in &fragment.files {
+                ensure!(
+                    !matches!(file.location, FileLocation::Shared { object_id, .. } if object_id.get_timestamp_ms() < floor_ms)
+                        || head_files.iter().any(|it| it.location == file.location),
+                    Expired,
+                    "file {} belongs to a version from before a purge",
+                    file.id
+                );
+            }
+        }
+        Ok(())
+    }
+}
