@@ -150,7 +150,8 @@ def test_consecutive_keys_take_no_memory_and_no_page(cluster: Cluster, node: Nod
         table, remote_table = connect(cluster).open_table("t"), RemoteTable(cluster.api, "t")
         assert get_values(table) == head_values
         assert get_values(table.snapshot(loaded_version)) == NUMBERS
-        remote_table.open_lance().add_columns({"doubled": "value * 2"})
+        with table.pause_compaction():
+            remote_table.open_lance().add_columns({"doubled": "value * 2"})
         assert get_values(table) == head_values
         assert read_metric(node, "pennon_loaded_keys_total") < 100
         assert read_metric(node, "pennon_key_run_builds_total") <= 4
@@ -167,13 +168,16 @@ def test_bulk_commits_leave_memory_early_and_stay_readable(tmp_path: Path) -> No
         (node,), numbers = cluster.get_nodes("cache"), np.arange(140_000)
         rows = pa.table({"id": numbers, "value": numbers})
         table = connect(cluster).create_table("t", rows, primary_key="id")
+        versions = [1]
         for offset in range(1, 7):
-            table.upsert(pa.table({"id": numbers, "value": numbers + offset}))
+            versions.append(
+                table.upsert(pa.table({"id": numbers, "value": numbers + offset})).version
+            )
         table.delete(keys=[5])
         # The deltas and an undo entry for each replaced row would take 90 MB until `history_s`.
         wait_until(
             lambda: 0 < read_metric(node, "pennon_history_bytes") < 45 << 20, "the history fits"
         )
-        for offset in range(7):
-            assert table.snapshot(1 + offset).get([5])["value"].to_pylist() == [5 + offset]
+        for offset, version in enumerate(versions):
+            assert table.snapshot(version).get([5])["value"].to_pylist() == [5 + offset]
         assert table.get([5, 6])["value"].drop_null().to_pylist() == [12]

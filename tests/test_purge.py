@@ -335,7 +335,8 @@ def test_purge_covers_earlier_table_ids_and_its_archive_can_be_restored(tmp_path
 
 
 def test_shared_object_of_an_earlier_release_fails_the_purge(own_cluster, secret):
-    table = connect(own_cluster).create_table("t", make_rows(secret, 1), primary_key="id")
+    table = connect(own_cluster).create_table("t", make_rows("kept", 1), primary_key="id")
+    table.append(make_rows(secret, 1))
     table.delete(keys=[f"{secret}-0"])
     [key, *_] = [key for key in find_copies(own_cluster, secret) if "/shared/" in key]
     old_object = {"Bucket": own_cluster.ready["store"]["bucket"], "Key": key[:-8] + "00000000"}
