@@ -42,7 +42,7 @@ const MAX_PURGE_COUNT: usize = 1024;
 const MAX_REWRITING_COUNT: usize = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
-enum PeerRequest {
+enum PurgeMessage {
     /// To `Option<PurgeReport>`.
     Poll { table_id: TableId, purge_id: u64, key_hash: Option<ApiKeyHash> },
     /// To the node's catalog time, once the uploads that were running have ended.
@@ -96,14 +96,14 @@ impl Purger {
             true => self.cluster.info.id,
             false => self.cluster.find_primary(table_id),
         };
-        let request = PeerRequest::Poll { table_id, purge_id, key_hash };
+        let request = PurgeMessage::Poll { table_id, purge_id, key_hash };
         self.send_request(node_id, request, 10 * POLL_DURATION).await
     }
 
     async fn send_request<T: DeserializeOwned>(
         self: &Arc<Self>,
         node_id: NodeId,
-        request: PeerRequest,
+        request: PurgeMessage,
         timeout: Duration,
     ) -> Result<T> {
         let body = encode_message(&request)?.into_bytes();
@@ -116,16 +116,16 @@ impl Purger {
 
     pub async fn serve_peer_request(self: &Arc<Self>, body: &[u8]) -> Result<Body> {
         match decode_message(body)? {
-            PeerRequest::Poll { table_id, purge_id, key_hash } => {
+            PurgeMessage::Poll { table_id, purge_id, key_hash } => {
                 let purge = self.start_purge(table_id, purge_id, key_hash)?;
                 *purge.polled_at.lock() = Instant::now();
                 let result = timeout(POLL_DURATION, purge.result.wait()).await.ok().cloned();
                 encode_message(&result.transpose()?)
             }
-            PeerRequest::WaitForUploads { table_id, cancels_index_builds } => {
+            PurgeMessage::WaitForUploads { table_id, cancels_index_builds } => {
                 encode_message(&self.wait_for_uploads(table_id, cancels_index_builds).await?)
             }
-            PeerRequest::EraseCache(table_id) => {
+            PurgeMessage::EraseCache(table_id) => {
                 let eraser = self.cache_eraser.clone();
                 let erase = async move { eraser.erase_pages(Some(table_id)).await };
                 encode_message(&self.compactor.runtime.background.run(erase).await?)

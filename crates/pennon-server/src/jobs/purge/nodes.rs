@@ -7,7 +7,7 @@ use pennon_core::{NodeId, Result, TableId, ensure};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
-use super::{PeerRequest, Purger};
+use super::{PurgeMessage, Purger};
 use crate::runtime::UploadingTask;
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -54,7 +54,7 @@ impl Purger {
     /// Only the catalog decides that a node is down. The failure of any other node fails the purge.
     pub(super) async fn send_to_nodes<T: DeserializeOwned>(
         self: &Arc<Self>,
-        request: &PeerRequest,
+        request: &PurgeMessage,
     ) -> Result<NodeReplies<T>> {
         let catalog = &self.cluster.catalog;
         let send_to_node = |node_id: NodeId| async move {

@@ -15,7 +15,7 @@ use pennon_proto::{
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
-    PeerRequest, Purger,
+    PurgeMessage, Purger,
     nodes::{POLL_INTERVAL, retry_step},
 };
 use crate::{
@@ -54,7 +54,7 @@ impl Purger {
         let _ = catalog.execute(Command::Archive).await;
         let mut down_node_ids = self.wait_for_catalog(table_id, first_version).await?;
         // Until the first round has ended, a node can still copy an old page from another.
-        let request = PeerRequest::EraseCache(table_id);
+        let request = PurgeMessage::EraseCache(table_id);
         self.send_to_nodes::<()>(&request).await?;
         down_node_ids.extend(self.send_to_nodes::<()>(&request).await?.down_node_ids);
         down_node_ids.sort_unstable();
@@ -122,7 +122,7 @@ impl Purger {
         table_id: TableId,
         cancels_index_builds: bool,
     ) -> Result<u64> {
-        let request = PeerRequest::WaitForUploads { table_id, cancels_index_builds };
+        let request = PurgeMessage::WaitForUploads { table_id, cancels_index_builds };
         let times_ms = self.send_to_nodes::<u64>(&request).await?.replies;
         Ok(times_ms.into_iter().fold(self.cluster.catalog.get_time_ms(), u64::max))
     }
