@@ -59,7 +59,8 @@ class PurgeReport:
     expired_versions: range
     """The versions that were readable before the call and no longer are."""
     down_node_ids: list[int]
-    """The nodes whose disks may still hold the rows. Each erases them when it returns."""
+    """The nodes whose disks may still hold the rows. Each erases them when it returns. Repeat the
+    purge then, since a node that was only paused may also finish an upload."""
 
 
 @dataclass(frozen=True)

@@ -234,7 +234,7 @@ impl CatalogState {
         if !self.is_replaying_version_1() && self.is_replaying_version_3() {
             self.restore_status = RestoreStatus::Importing;
         }
-        self.record_purge_time(import.info.purge.as_ref().map_or(0, |it| it.finished_at_ms));
+        self.import_purge(&import.info);
         let mut info = TableInfo { id, is_compaction_paused: false, ..import.info };
         if table.get_version() < Version::FIRST {
             info.adoption_incarnation = self.recovery.incarnation;

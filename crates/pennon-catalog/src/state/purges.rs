@@ -6,8 +6,8 @@
 //! exported, and therefore archived, so no restore continues from an earlier one.
 
 use pennon_core::{
-    CompactionIntent, Delta, Error, FileLocation, PurgeState, Result, TableId, Version, ensure,
-    error,
+    CompactionIntent, Delta, Error, FileLocation, PurgeState, Result, TableId, TableInfo, Version,
+    ensure, error,
 };
 use pennon_proto::catalog::{LeaseKind, MetadataChange};
 use serde::{Deserialize, Serialize};
@@ -108,10 +108,8 @@ impl CatalogState {
         purge.upload_floor_ms = purge.upload_floor_ms.max(upload_floor_ms);
         self.update_table_info(table_id, |info| info.purge = Some(purge.into()));
         self.pending_purges.insert(table_id, purge);
-        self.outcomes.redact_rejections(table_id);
-        self.truncate_deregistered_histories(table_id)?;
-        self.erased_log_end_index = self.erased_log_end_index.max(self.entry_index + 1);
-        Ok(())
+        self.erase_logged_keys(table_id);
+        self.truncate_deregistered_histories(table_id)
     }
 
     /// The directory may have left the catalog and come back. Its earlier record lasts for some minutes.
@@ -150,7 +148,21 @@ impl CatalogState {
         self.record_purge_time(finished_at_ms);
     }
 
-    pub(super) fn record_purge_time(&mut self, finished_at_ms: u64) {
+    /// A forced admission may continue the log of a node that has missed the table's purge.
+    pub(super) fn import_purge(&mut self, info: &TableInfo) {
+        if let Some(purge) = &info.purge {
+            self.record_purge_time(purge.finished_at_ms);
+            self.erase_logged_keys(info.id);
+        }
+    }
+
+    /// Each node then takes a snapshot, and removes the earlier entries from its disk.
+    fn erase_logged_keys(&mut self, table_id: TableId) {
+        self.outcomes.redact_rejections(table_id);
+        self.erased_log_end_index = self.entry_index + 1;
+    }
+
+    fn record_purge_time(&mut self, finished_at_ms: u64) {
         if finished_at_ms > self.metadata.last_purge_ms {
             self.change_metadata(MetadataChange::LastPurge(finished_at_ms));
         }
