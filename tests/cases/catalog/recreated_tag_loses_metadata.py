@@ -9,8 +9,8 @@ from support.deployment import create_s3_client
 from support.harness import IS_CONTROL, finish
 from support.registered_tags import (
     count_objects,
-    fail_deregistration,
     drop_and_list_tags,
+    fail_deregistration,
     refuse_requests,
     start_proxied_cluster,
 )

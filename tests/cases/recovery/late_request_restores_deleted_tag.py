@@ -7,8 +7,8 @@ import copy
 
 from support.harness import IS_CONTROL, finish
 from support.registered_tags import (
-    fail_deregistration,
     drop_and_list_tags,
+    fail_deregistration,
     refuse_requests,
     start_proxied_cluster,
 )

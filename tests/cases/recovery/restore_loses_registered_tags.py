@@ -5,7 +5,7 @@ With --control there is no restore.
 """
 
 from support.harness import IS_CONTROL, finish
-from support.registered_tags import fail_deregistration, drop_and_list_tags, start_proxied_cluster
+from support.registered_tags import drop_and_list_tags, fail_deregistration, start_proxied_cluster
 
 with start_proxied_cluster() as (cluster, proxy):
     tags = fail_deregistration(cluster, proxy)
