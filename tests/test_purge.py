@@ -21,12 +21,13 @@ from cluster import (
     ApiError,
     RemoteTable,
     erase_catalog,
+    run_command,
     run_indexer,
     start_cluster,
     wait_until,
 )
 from node_process import start_node, stop_node
-from release_fixture import FAST_STORE, run_command
+from release_fixture import FAST_STORE
 
 import pennon
 

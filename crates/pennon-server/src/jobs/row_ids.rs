@@ -36,7 +36,7 @@ impl RowIdAssigner {
             tables.retain(|table| self.is_due(table));
             let assigner = &self;
             let run_job = |table: Arc<Table>| async move {
-                let job = assigner.assign_row_ids(&table);
+                let job = assign_row_ids(&assigner.cluster, &assigner.committer, &table);
                 let _ =
                     assigner.runtime.failures.run_table_job(JOB_NAME, table.get_id(), job).await;
             };
@@ -53,19 +53,24 @@ impl RowIdAssigner {
                 metadata.tables.get(&table_id).is_some_and(|info| !info.is_compaction_paused)
             })
     }
+}
 
-    async fn assign_row_ids(&self, table: &Table) -> Result<()> {
-        let is_tracked = self.cluster.catalog.read_metadata(|metadata| {
-            metadata.tables.get(&table.get_id()).map(|info| info.tracks_row_id_reuse)
-        });
-        let Some(tracks_row_id_reuse) = is_tracked else { return Ok(()) };
-        let build_intent = |transaction_id| {
-            build_row_id_commit(&table.get_head(), tracks_row_id_reuse, transaction_id)
-        };
-        // The commit pauses the table's writers, which a table that keeps its addresses must not notice.
-        if build_intent(TransactionId::default())?.is_some() {
-            self.committer.commit_on_head(table, build_intent).await?;
-        }
-        Ok(())
+/// Does nothing if the table has them, or must not get them.
+pub async fn assign_row_ids(
+    cluster: &ClusterView,
+    committer: &LanceCommitter,
+    table: &Table,
+) -> Result<()> {
+    let is_tracked = cluster.catalog.read_metadata(|metadata| {
+        metadata.tables.get(&table.get_id()).map(|info| info.tracks_row_id_reuse)
+    });
+    let Some(tracks_row_id_reuse) = is_tracked else { return Ok(()) };
+    let build_intent = |transaction_id| {
+        build_row_id_commit(&table.get_head(), tracks_row_id_reuse, transaction_id)
+    };
+    // The commit pauses the table's writers, which a table that keeps its addresses must not notice.
+    if build_intent(TransactionId::default())?.is_some() {
+        committer.commit_on_head(table, build_intent).await?;
     }
+    Ok(())
 }

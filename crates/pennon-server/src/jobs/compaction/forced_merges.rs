@@ -44,7 +44,7 @@ pub async fn rewrite_files(
             state.definition.has_stable_row_ids
                 && !table.get_schema(&state.definition)?.summary.has_legacy_format,
             Unsupported,
-            "only a table with stable row ids and Lance's file format 2.0 or later can be rewritten"
+            "only a table with stable row ids and Lance's file format 2.0 or later can be rewritten; copy its live rows into a new table"
         );
         if std::mem::replace(&mut previous_count, sources.len()) > sources.len() {
             failed_pass_count = 0;

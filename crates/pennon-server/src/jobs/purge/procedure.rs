@@ -19,7 +19,7 @@ use super::{
     nodes::{POLL_INTERVAL, retry_step},
 };
 use crate::{
-    jobs::{compaction::rewrite_files, export::export_table_now},
+    jobs::{compaction::rewrite_files, export::export_table_now, row_ids::assign_row_ids},
     tables::Table,
 };
 
@@ -75,6 +75,8 @@ impl Purger {
         let start_version =
             retry_step(|| tables.resolve_version(table, VersionSelector::Latest)).await?;
         self.check_indexer(table).await?;
+        // Only then can its fragments be merged.
+        retry_step(|| assign_row_ids(&self.cluster, &self.committer, table)).await?;
 
         // Whatever has read an earlier version names its files before the floor.
         let upload_floor_ms =
