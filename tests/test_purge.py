@@ -159,7 +159,7 @@ def test_purge_erases_every_copy_and_keeps_other_rows(cluster, unique_name, secr
         assert len(stored_rows) == row_count
 
 
-def test_writers_continue_during_a_purge(cluster, unique_name, secret):
+def test_writers_continue_during_concurrent_purges(cluster, unique_name, secret):
     rows = [{"id": key, "count": 0} for key in ["a", "b", secret]]
     table = connect(cluster).create_table(unique_name, rows, primary_key="id")
     table.delete(keys=[secret])
@@ -172,10 +172,10 @@ def test_writers_continue_during_a_purge(cluster, unique_name, secret):
             count += 1
         return count
 
-    with ThreadPoolExecutor(4) as pool:
+    with ThreadPoolExecutor(7) as pool:
         counts = pool.map(increment_counter, "aabb")
         try:
-            table.purge()
+            list(pool.map(lambda _: table.purge(), range(3)))
         finally:
             is_finished.set()
         counts = list(counts)

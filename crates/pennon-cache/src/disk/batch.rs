@@ -35,6 +35,15 @@ pub(super) struct Source {
 }
 
 impl Source {
+    /// Reads a stored copy, and returns whether it is intact. After a crash, a saved table may name pages
+    /// that another extent has taken since.
+    pub fn read_pages(&self, shared: &Shared, buffer: &mut [u8]) -> bool {
+        let read = |page, chunk: &mut [u8]| shared.device.read_pages(page, chunk);
+        let result = self.first_page.map(|page| shared.transfer_chunks(page, buffer, read));
+        result.is_some_and(|it| it.inspect_err(|cause| shared.report_error("read", cause)).is_ok())
+            && super::format::are_pages_intact(buffer, self.key, self.nonce, 0)
+    }
+
     /// Removes the copy from the index, unless it has been replaced.
     pub fn drop_extent(&self, Shared { counters, index, .. }: &Shared) {
         let counter = match self.first_page {
@@ -81,9 +90,12 @@ impl Batch {
                 encode_extent(extent, source.key, source.nonce, buffer);
             }
             // Checksums do not depend on the position, so pages are copied as they are.
-            let read = |page, chunk: &mut [u8]| shared.device.read_pages(page, chunk);
-            let result = source.first_page.map(|it| shared.transfer_chunks(it, buffer, read));
-            result.transpose().inspect_err(|cause| shared.report_error("read", cause)).is_ok()
+            let is_filled = source.first_page.is_none() || source.read_pages(shared, buffer);
+            if !is_filled {
+                // It may hold purged rows.
+                buffer.fill(0);
+            }
+            is_filled
         };
         let are_filled: Vec<_> = self.extents.iter().map(fill_pages).collect();
         let write = |page, chunk: &mut [u8]| shared.write_pages(page, chunk);

@@ -178,6 +178,18 @@ pub(super) fn encode_extent(extent: &Extent, key: ExtentKey, nonce: u64, pages: 
     }
 }
 
+/// Whether `pages`, from `first_page_number` of an extent on, are those that were written.
+pub(super) fn are_pages_intact(
+    pages: &[u8],
+    key: ExtentKey,
+    nonce: u64,
+    first_page_number: u32,
+) -> bool {
+    (first_page_number..).zip(pages.chunks(PAGE_BYTES)).all(|(page_number, page)| {
+        page[..CHECKSUM_BYTES] == compute_page_checksum(page, key, nonce, page_number)
+    })
+}
+
 /// The start of each record, then the end of the last.
 pub(super) type RecordOffsets = SmallVec<[u32; 2]>;
 
@@ -189,11 +201,8 @@ pub(super) fn decode_records(
     nonce: u64,
     span: &RecordSpan,
 ) -> Option<RecordOffsets> {
-    let is_intact = |(page_number, page): (u32, &[u8])| {
-        page[..CHECKSUM_BYTES] == compute_page_checksum(page, key, nonce, page_number)
-    };
     if pages.len() != span.pages.len() * PAGE_BYTES
-        || !span.pages.clone().zip(pages.chunks(PAGE_BYTES)).all(is_intact)
+        || !are_pages_intact(pages, key, nonce, span.pages.start)
     {
         return None;
     }

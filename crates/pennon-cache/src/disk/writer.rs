@@ -64,6 +64,8 @@ pub(super) struct Writer {
     spare_region_id: Option<usize>,
     /// Regions with extents that their saved tables lack.
     written_region_ids: BTreeSet<usize>,
+    /// The recovered regions whose extents have not been checked by an erasure.
+    unverified_region_ids: BTreeSet<usize>,
     next_table_id: usize,
     allocation_failed_at: Option<Instant>,
     copy_credit_page_count: u64,
@@ -88,6 +90,7 @@ impl Writer {
                 .rev()
                 .filter(|id| regions[*id].is_none())
                 .collect(),
+            unverified_region_ids: (0..regions.len()).filter(|id| regions[*id].is_some()).collect(),
             region_keys: regions.into_iter().map(Option::unwrap_or_default).collect(),
             written_region_ids: BTreeSet::new(),
             next_table_id: 0,
@@ -352,6 +355,9 @@ impl Writer {
         self.finish_batches();
         let shared = self.shared.clone();
         let Shared { index, device, .. } = &*shared;
+        if self.unverified_region_ids.remove(&id) {
+            self.drop_damaged_extents(id);
+        }
         if index.regions[id].is_erased.swap(true, Relaxed) {
             return Ok(());
         }
@@ -373,6 +379,19 @@ impl Writer {
             self.save_table(id);
         }
         result.inspect_err(|_| index.regions[id].is_erased.store(false, Relaxed))
+    }
+
+    /// The pages of such an extent may hold the bytes of any other.
+    fn drop_damaged_extents(&mut self, id: usize) {
+        let region_first_page = self.shared.index.get_extent_pages(id).start;
+        for TableEntry { key, nonce, first_page, layout, .. } in self.list_extents(id) {
+            let mut buffer = PageBuffer::new(layout.get_page_count() as usize);
+            let first_page = Some(region_first_page + u64::from(first_page));
+            let source = Source { key: ExtentKey(key), nonce, first_page, layout };
+            if !source.read_pages(&self.shared, &mut buffer) {
+                source.drop_extent(&self.shared);
+            }
+        }
     }
 
     /// Saves the tables of the regions with new extents, and `max_count` other out-of-date ones in

@@ -464,3 +464,28 @@ async fn reads_of_narrow_records_fill_unused_ram_with_their_extents() {
     wait_until(|| statistics().memory_live_bytes > statistics().memory_capacity_bytes / 2).await;
     assert_eq!(statistics().memory_eviction_count, 0);
 }
+
+#[tokio::test]
+async fn erasure_leaves_no_byte_of_a_removed_extent_even_under_a_stale_table() {
+    use std::os::unix::fs::FileExt;
+    const SECRET: &[u8] = b"a purged row";
+    let directory = tempfile::tempdir().unwrap();
+    let (config, path) = (build_config(directory.path(), 32 * MIB), directory.path().join("pages"));
+    let find_bytes = |pattern: &[u8]| {
+        std::fs::read(&path).unwrap().windows(pattern.len()).position(|bytes| bytes == pattern)
+    };
+    let cache = open_cache(&config).await;
+    cache.insert_with_backpressure(get_key(100), Extent::from_records(&[SECRET]), Normal).await;
+    insert_extents(&cache, 0..8, Normal).await;
+    drop(cache);
+    // As a crash leaves it: a page of a saved extent was reused before its table was saved again.
+    let offset = find_bytes(&generate_record(3, 20)[..16]).unwrap() as u64;
+    std::fs::File::options().write(true).open(&path).unwrap().write_all_at(SECRET, offset).unwrap();
+
+    let cache = open_cache(&config).await;
+    cache.remove_all(&cache.list_keys(|key| key == get_key(100)));
+    cache.erase_free_space().await.unwrap();
+    assert_eq!(find_bytes(SECRET), None);
+    drop(cache);
+    assert_eq!(count_readable_extents(&*open_cache(&config).await, 0..8).await, 7);
+}

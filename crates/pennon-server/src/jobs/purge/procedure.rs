@@ -131,7 +131,11 @@ impl Purger {
 
     async fn export_version(&self, table_id: TableId, version: Version) -> Result<()> {
         self.cluster.catalog.execute(Command::Archive).await?;
-        let exported_version = export_table_now(&self.exporter, table_id).await?;
+        let exported_version = match export_table_now(&self.exporter, table_id).await {
+            // Another export has written the manifest, which the next attempt records.
+            Err(error) if error.kind == ErrorKind::AlreadyExists => Version::default(),
+            result => result?,
+        };
         ensure!(exported_version >= version, Unavailable, "version {version} is not exported");
         Ok(())
     }
