@@ -30,6 +30,7 @@ import lance
 import pyarrow as pa
 import pyarrow.compute as pc
 from corruptions import CORRUPTIONS
+from erasure import search_directories
 from faults import ZONE_COUNT, FaultInjector
 from model import TableModel
 from records import (
@@ -75,7 +76,8 @@ def create_tables(api):
             database.register_table(name, f"imports/{name}", primary_key="id")
         else:
             database.create_table(name, rows, primary_key="id")
-    database.open_table("indexed").create_index("vector", "IVF_FLAT", num_partitions=2)
+    for name in ("indexed", "purged_1"):
+        database.open_table(name).create_index("vector", "IVF_FLAT", num_partitions=2)
     return initial_rows
 
 
@@ -173,6 +175,14 @@ def expire_all_rows(cluster, recorder):
     require_condition(has_expired, "every row with a time has expired")
 
 
+def search_disks(cluster, recorder):
+    """A node that was down in the last purge must have erased by itself."""
+    client = Client(cluster.api, [], recorder, "disks", 0)
+    directories = [node.config["data_dir"] for node in cluster.voters + cluster.caches]
+    for spec in (spec for spec in TABLES.values() if spec.kind == "purged"):
+        client.record_text_search(spec, lambda: search_directories(directories))
+
+
 def record_run(options, directory):
     directory.mkdir(parents=True)
     recorder = Recorder(directory)
@@ -187,6 +197,7 @@ def record_run(options, directory):
             initial_rows = create_tables(cluster.api)
             run_load(cluster, recorder, directory, options)
             expire_all_rows(cluster, recorder)
+            search_disks(cluster, recorder)
             print("wiping the leader and every cache", flush=True)
             leader = cluster.get_leader()
             cluster.kill(leader)

@@ -3,7 +3,7 @@
 from copy import deepcopy
 from dataclasses import replace
 
-from records import CORRUPT_TEXT, Fault, Listing, Read, TtlChange, Write
+from records import CORRUPT_TEXT, TABLES, Fault, Listing, Read, TextSearch, TtlChange, Write
 
 
 def copy_record(records, record_class, is_match=lambda _: True):
@@ -95,6 +95,12 @@ def raise_ttls(records):
     records[:] = [replace(it, ttl_s=3600) if isinstance(it, TtlChange) else it for it in records]
 
 
+def keep_initial_texts(records):
+    search = max((it for it in records if isinstance(it, TextSearch)), key=lambda it: it.started_at)
+    keys = TABLES[search.table_name].edited_keys
+    records.append(replace(search, source_names={(key, 0): "an object" for key in keys}))
+
+
 def fork_version(records):
     versions = copy_record(records, Listing).versions
     versions[5] = replace(versions[5], transaction_id="forked")
@@ -126,6 +132,7 @@ CORRUPTIONS = {
     change_conflict_winner: ("registered", "false-rejection"),
     change_filters: ("expiring", "wrong-filtered-delete"),
     raise_ttls: ("expiring", "early-expiry"),
+    keep_initial_texts: ("purged_0", "text-remains"),
     fork_version: ("registered", "fork"),
     omit_version: ("registered", "gap"),
     isolate_answering_node: ("registered", "minority-answer"),

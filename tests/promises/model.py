@@ -5,11 +5,13 @@ import itertools
 import math
 from collections import Counter, defaultdict
 
-from records import SCHEMA, Fault, Listing, Read, TtlChange, Write
+from records import SCHEMA, Fault, Listing, Purge, Read, TextSearch, TtlChange, Write
 from workload import SEARCH_ROW_COUNT, TRANSIENT_ERROR_KINDS
 
+from pennon import VersionInfo
+
 RECOVERY_VERSION_STEP = 1_000_000
-ROW_PRESERVING_OPERATIONS = ("compaction", "lance")
+ROW_PRESERVING_OPERATIONS = ("compaction", "lance", "purged")
 
 
 def remove_metadata(row):
@@ -30,6 +32,7 @@ class TableModel:
             records_by_class[type(record)].append(record)
         self.reads, self.listings = records_by_class[Read], records_by_class[Listing]
         self.faults, self.ttl_changes = records_by_class[Fault], records_by_class[TtlChange]
+        self.purges, self.text_searches = records_by_class[Purge], records_by_class[TextSearch]
         self.attempts = defaultdict(list)
         for attempt in sorted(records_by_class[Write], key=lambda write: write.started_at):
             self.attempts[attempt.transaction_id].append(attempt)
@@ -50,6 +53,7 @@ class TableModel:
 
     def check_records(self):
         self.check_listings()
+        self.add_purged_versions()
         self.build_time_bounds()
         self.replay_versions()
         for read in self.reads:
@@ -60,6 +64,7 @@ class TableModel:
         for read in self.reads:
             self.check_read(read)
         self.check_sessions()
+        self.check_purges()
         self.check_fault_intervals()
         return self
 
@@ -78,6 +83,29 @@ class TableModel:
             if listing.is_after_restore and (missing := set(self.infos) - set(versions)):
                 self.report_violation("lost-commit", f"the restore lacks {sorted(missing)[:9]}")
         self.head_version = max(self.infos)
+
+    def add_purged_versions(self):
+        """No listing has them. The writes among them are known from their acknowledgements."""
+        first_version = min(self.infos)
+        for version in range(1, first_version if self.purges else 1):
+            self.infos[version] = VersionInfo(version, 0, "purged", "")
+        for write in (it for it in self.replies if isinstance(it, Write) and self.purges):
+            if write.version < first_version:
+                if self.infos[write.version].transaction_id not in ("", write.transaction_id):
+                    self.report_violation("fork", "another write has its version", write)
+                self.infos[write.version] = VersionInfo(
+                    write.version, 0, "purged", write.transaction_id
+                )
+        if 1 not in self.infos and self.spec.kind != "registered":
+            self.report_violation("gap", f"the listings start at version {first_version}")
+
+    def may_be_purged(self, version, time_s):
+        """A purge that has failed may have given up any version but the head."""
+        return any(
+            version < (purge.version or self.find_ceiling(time_s))
+            for purge in self.purges
+            if purge.started_at < time_s
+        )
 
     def build_time_bounds(self):
         """A version is a floor once a reply has named it. A write or `latest` read is a ceiling."""
@@ -285,6 +313,8 @@ class TableModel:
         if write.error_kind == "DuplicateKey" and write.operation == "append":
             versions = self.list_distinct_versions(keys, self.find_floor(started_at), ceiling)
             return any(self.get_row(key, version) for key in keys for version in versions)
+        if write.error_kind in ("Expired", "VersionNotFound") and write.base_version:
+            return self.may_be_purged(write.base_version, write.ended_at)
         if write.error_kind != "Conflict" or not write.is_retryable or not write.base_version:
             return False
         if write.operation == "delete_where":
@@ -340,7 +370,9 @@ class TableModel:
     def check_read(self, read):
         if read.error_kind:
             self.counts[f"failed reads: {read.error_kind}"] += 1
-            if read.error_kind not in TRANSIENT_ERROR_KINDS:
+            is_purged = read.error_kind == "VersionNotFound" and read.version
+            is_purged = is_purged and self.may_be_purged(read.version, read.ended_at)
+            if read.error_kind not in TRANSIENT_ERROR_KINDS and not is_purged:
                 self.report_violation("unreadable-version", read.message, read)
             return
         self.counts["reads"] += 1
@@ -369,6 +401,35 @@ class TableModel:
                 if read.version < seen_versions[read.client_name]:
                     self.report_violation("stale-version", "its session saw a later one", read)
                 seen_versions[read.client_name] = read.version
+
+    def check_purges(self):
+        for purge in self.purges:
+            self.counts[f"purges: {purge.error_kind or 'ok'}"] += 1
+            self.counts["purges with a node down"] += bool(purge.down_node_ids)
+            if purge.error_kind not in (None, *TRANSIENT_ERROR_KINDS):
+                self.report_violation("failed-purge", purge.message, purge)
+        purges = [purge for purge in self.purges if purge.version]
+        for purge, read in itertools.product(purges, self.reads):
+            is_later = read.started_at > purge.ended_at and not read.error_kind
+            if is_later and not purge.down_node_ids and (read.version or math.inf) < purge.version:
+                self.report_violation("purged-version-read", f"after {purge}", read)
+        # A write that is in flight during the purge may upload its text again.
+        last_attempt_times = {
+            (row["id"], row.get("text")): attempts[-1].ended_at
+            for attempts in self.attempts.values()
+            for row in attempts[0].rows
+        }
+        for search in self.text_searches:
+            times = [purge.started_at for purge in purges if purge.ended_at < search.started_at]
+            purged_at = max(times, default=0)
+            floor = self.find_floor(purged_at)
+            self.counts["text searches after a purge"] += bool(times)
+            for (key, write_id), source_name in search.source_names.items():
+                versions = self.list_distinct_versions([key], floor, self.head_version)
+                texts = ((self.get_row(key, version) or {}).get("text") for version in versions)
+                if write_id not in texts and last_attempt_times.get((key, write_id), 0) < purged_at:
+                    message = f"{source_name} has {(key, write_id)} after the purge at {purged_at}"
+                    self.report_violation("text-remains", message)
 
     def check_fault_intervals(self):
         # The first record of a write precedes its first attempt.

@@ -34,7 +34,7 @@ class TableSpec:
     name: str
     initial_row_count: int
     edited_key_count: int
-    # One of indexed, sharded, registered, expiring and idle.
+    # One of indexed, sharded, registered, expiring, purged and idle.
     kind: str
 
     @cached_property
@@ -74,6 +74,8 @@ TABLES = {
         TableSpec("sharded", 800_000, 400, "sharded"),
         TableSpec("registered", 300, 40, "registered"),
         TableSpec("expiring", 50, 100, "expiring"),
+        TableSpec("purged_0", 100, 60, "purged"),
+        TableSpec("purged_1", 600, 60, "purged"),
         *(TableSpec(f"idle_{index}", 10, 10, "idle") for index in range(60)),
     ]
 }
@@ -156,6 +158,23 @@ class Read(Request):
 @dataclass(kw_only=True)
 class TtlChange(Request):
     ttl_s: int | None
+
+
+@dataclass(kw_only=True)
+class Purge(Request):
+    """`version` is the first that it has retained."""
+
+    down_node_ids: list[int] = field(default_factory=list)
+
+
+@dataclass
+class TextSearch:
+    """The texts in the bucket or on the disks. It covers the purges that had returned before it."""
+
+    table_name: str
+    started_at: float
+    # The object or file of each key and write id.
+    source_names: dict[tuple[int, int], str]
 
 
 @dataclass

@@ -11,12 +11,15 @@ from functools import cache
 
 import pyarrow as pa
 import requests
+from erasure import BucketSearch
 from records import (
     SCHEMA,
     TABLES,
     USER_COUNT,
+    Purge,
     Read,
     Recorder,
+    TextSearch,
     TtlChange,
     Violation,
     Write,
@@ -24,7 +27,7 @@ from records import (
     decode_row,
     encode_row,
 )
-from support.network import RestError
+from support.network import RestError, require_condition
 
 import pennon
 
@@ -67,7 +70,7 @@ class Client:
         self.open_table = cache(self.database.open_table)
         self.get_table_id = cache(lambda name: self.open_table(name).describe().table_id)
         self.write_ids = itertools.count(self.random.randrange(1 << 30) << 20)
-        self.seen_versions = {}
+        self.seen_versions, self.get_bucket_search = {}, cache(lambda: BucketSearch(api))
 
     @contextmanager
     def record_request(self, request):
@@ -190,11 +193,15 @@ class Client:
         (operation,) = self.random.choices(list(weights), list(weights.values()))
         fields, added_names, snapshot = {"node_id": node_id}, [], None
         may_have_base = operation not in ("append", "increment") and not node_id
-        if operation == "delete_row_ids" or (may_have_base and self.random.random() < 0.4):
+        # No audit can read which rows a filter has deleted in a version that a purge has given up.
+        needs_base = operation == "delete_where" and spec.kind == "purged"
+        needs_snapshot = needs_base or operation == "delete_row_ids"
+        if needs_snapshot or (may_have_base and self.random.random() < 0.4):
             if not (snapshot := self.open_snapshot(spec)):
                 return
             added_names = snapshot.schema.names[len(SCHEMA) :]
-            fields["base_version"] = snapshot.version if self.random.random() < 0.6 else None
+            if needs_base or self.random.random() < 0.6:
+                fields["base_version"] = snapshot.version
         rows = self.build_rows(spec, operation, added_names)
         if operation == "delete_row_ids":
             read = self.read_rows(spec, "get", [row["id"] for row in rows], snapshot)
@@ -213,6 +220,23 @@ class Client:
 
     def run_ttl_step(self, spec):
         self.set_ttl(spec, self.random.choice([None, 15, 20, 3600]))
+
+    def run_purge_step(self, spec):
+        with self.record_request(self.start_request(Purge, spec)) as purge:
+            report = self.open_table(spec.name).purge()
+            purge.version, purge.down_node_ids = report.first_retained_version, report.down_node_ids
+
+        def search_bucket():
+            location = self.open_table(spec.name).describe().location
+            return self.get_bucket_search().search_prefixes(["_pennon/", f"{location}/"])
+
+        self.record_text_search(spec, search_bucket)
+
+    def record_text_search(self, spec, search):
+        started_at = time.time()
+        markers = require_condition(search, "the text of a live row is found")
+        source_names = {it[1:]: name for it, name in markers.items() if it[0] == spec.name}
+        self.recorder.append_record(TextSearch(spec.name, started_at, source_names))
 
     def set_ttl(self, spec, ttl_s):
         while True:
@@ -280,11 +304,12 @@ def scan_rows(snapshot, keys):
 
 def list_steps(node_ids):
     """For each client: its method, the kinds of its tables, its mean delay in s and its options."""
-    busy_kinds = ["indexed", "sharded", "registered", "expiring"]
+    busy_kinds = ["indexed", "sharded", "registered", "expiring", "purged"]
     steps = [
-        (Client.run_schema_step, ["indexed", "sharded", "registered", "idle"], 3, {}),
+        (Client.run_schema_step, ["indexed", "sharded", "registered", "purged", "idle"], 3, {}),
         (Client.run_ttl_step, ["expiring"], 4, {}),
-        (Client.run_scan_step, ["indexed", "registered", "expiring", "idle"], 0.5, {}),
+        (Client.run_scan_step, ["indexed", "registered", "expiring", "purged", "idle"], 0.4, {}),
+        *[(Client.run_purge_step, ["purged"], 4, {})] * 2,
     ]
     for kind in [*busy_kinds, "idle"]:
         steps += [(Client.run_write_step, [kind], 0.12, {})] * 3
