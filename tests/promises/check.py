@@ -180,7 +180,7 @@ def search_disks(cluster, recorder):
     client = Client(cluster.api, [], recorder, "disks", 0)
     directories = [node.config["data_dir"] for node in cluster.voters + cluster.caches]
     for spec in (spec for spec in TABLES.values() if spec.kind == "purged"):
-        client.record_text_search(spec, lambda: search_directories(directories))
+        client.record_text_search(spec, lambda: search_directories(directories), is_of_bucket=False)
 
 
 def record_run(options, directory):

@@ -420,7 +420,13 @@ class TableModel:
             for row in attempts[0].rows
         }
         for search in self.text_searches:
-            times = [purge.started_at for purge in purges if purge.ended_at < search.started_at]
+            # The manual says to repeat a purge that lists a node, which may still upload rows.
+            times = [
+                purge.started_at
+                for purge in purges
+                if purge.ended_at < search.started_at
+                and not (search.is_of_bucket and purge.down_node_ids)
+            ]
             purged_at = max(times, default=0)
             floor = self.find_floor(purged_at)
             self.counts["text searches after a purge"] += bool(times)

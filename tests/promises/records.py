@@ -173,6 +173,7 @@ class TextSearch:
 
     table_name: str
     started_at: float
+    is_of_bucket: bool
     # The object or file of each key and write id.
     source_names: dict[tuple[int, int], str]
 

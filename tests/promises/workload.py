@@ -230,13 +230,13 @@ class Client:
             location = self.open_table(spec.name).describe().location
             return self.get_bucket_search().search_prefixes(["_pennon/", f"{location}/"])
 
-        self.record_text_search(spec, search_bucket)
+        self.record_text_search(spec, search_bucket, is_of_bucket=True)
 
-    def record_text_search(self, spec, search):
+    def record_text_search(self, spec, search, is_of_bucket):
         started_at = time.time()
         markers = require_condition(search, "the text of a live row is found")
         source_names = {it[1:]: name for it, name in markers.items() if it[0] == spec.name}
-        self.recorder.append_record(TextSearch(spec.name, started_at, source_names))
+        self.recorder.append_record(TextSearch(spec.name, started_at, is_of_bucket, source_names))
 
     def set_ttl(self, spec, ttl_s):
         while True:
