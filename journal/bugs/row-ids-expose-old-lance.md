@@ -23,6 +23,9 @@ index types on local files, which the same release, 14.0.3 and 15 then read. Lan
 | The second | The manifest gets the reader flag `1<<18`, which Lance 15 accepts and drops, and older releases refuse. For a vector index it gets only the fragment guard, which stops Lance 12 and older. A commit that would lock its own writer out is refused |
 | The third | The commit is refused. Lance 12 and older record a merge as they do a rebuild, so both are |
 
+A model testing this fix found a fourth state. A compaction by Lance 13 or 10 moved the coverage of a newer segment of row addresses, whose rows every reader then missed.
+Lance 10 ignores the writer flag that should stop it. An edit by an old release is now refused if a segment gains more rows than it can have (`old_lance_compaction_breaks_newer_btree`).
+
 A table that Lance 14 creates or overwrites through the namespace still gets the opt-out, and so none of these limits.
 
 | Rejected | Why |

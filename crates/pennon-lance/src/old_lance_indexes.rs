@@ -6,11 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use pennon_core::{Fragment, FragmentId, Index, Result, TableState, Version, ensure};
+use pennon_core::{Fragment, FragmentId, Index, Lineage, Result, TableState, Version, ensure};
 use roaring::RoaringBitmap;
 
 use crate::{
-    index::decode_index_message, index_summary::is_system_index, lineage::lacks_update_versions,
+    index::decode_index_message,
+    index_summary::{count_live_rows, is_system_index},
+    lineage::lacks_update_versions,
 };
 
 /// The oldest major version of Lance that filters the stale entries of one segment among several.
@@ -38,14 +40,12 @@ fn covers_removed_fragment(state: &TableState, segment: &Index) -> bool {
 
 /// Whether a row may have been written again after `version`.
 fn may_have_edits_after(fragment: &Fragment, version: Version) -> bool {
-    let lineage = &fragment.lineage;
-    let is_edit = |(offsets, updated_at): (std::ops::Range<u32>, Version)| {
-        updated_at > version
-            && offsets.into_iter().any(|it| lineage.created_at.get_version(it) != Some(updated_at))
-    };
+    let Lineage { created_at, last_updated_at } = &fragment.lineage;
+    let is_edit = |(created_at, updated_at)| updated_at > version && created_at != updated_at;
     lacks_update_versions(fragment)
-        || (lineage.created_at != lineage.last_updated_at
-            && lineage.last_updated_at.iter_runs().any(is_edit))
+        || (created_at != last_updated_at
+            && last_updated_at.iter_runs().any(|(_, updated_at)| updated_at > version)
+            && created_at.iter().zip(last_updated_at.iter()).any(is_edit))
 }
 
 /// Whether one of `segments` covers a row that was edited after one of `older_segments` was built.
@@ -126,6 +126,35 @@ pub(crate) fn check_old_writer(
             !has_stale_entries && writer_version >= find_min_index_reader(state, &segments)?,
             Unsupported,
             "Lance {writer_version} would return stale rows from index {name:?} after this commit, because the table has stable row ids and edited or deleted rows. The commit has not landed. Use Lance 15 or later, or drop the index and create it again"
+        );
+    }
+    Ok(())
+}
+
+/// Refuses an edit by Lance 14 or older that makes a segment cover rows for which it has no entries. Their
+/// compaction moves the coverage of every segment of a type or version that they do not know.
+pub(crate) fn check_moved_coverage(
+    parent: &TableState,
+    state: &TableState,
+    writer_version: u64,
+) -> Result<()> {
+    if writer_version >= SCALAR_FILTER_VERSION || !state.definition.has_stable_row_ids {
+        return Ok(());
+    }
+    for new in state.indices.iter().filter(|index| !is_system_index(&index.name)) {
+        let old = parent.indices.iter().find(|old| old.uuid == new.uuid);
+        let old_ids = old.and_then(|old| old.fragment_ids.as_ref());
+        let Some((old_ids, new_ids)) = old_ids.zip(new.fragment_ids.as_ref()) else { continue };
+        let is_removed = |id: &u32| !state.fragments.contains_key(&FragmentId(*id));
+        let live_ids = parent.fragments.keys().map(|id| id.0);
+        let source_ids = live_ids.filter(|id| old_ids.contains(*id)).filter(is_removed).collect();
+        let max_row_count =
+            if new.stores_row_addresses { 0 } else { count_live_rows(parent, &source_ids) };
+        ensure!(
+            count_live_rows(state, &(new_ids - old_ids)) <= max_row_count,
+            Unsupported,
+            "Lance {writer_version} has made index {:?} cover rows that it lacks, because the table has stable row ids. The commit has not landed. Use Lance 15 or later, or drop the index first",
+            new.name
         );
     }
     Ok(())

@@ -24,11 +24,11 @@ import pennon
 
 OVERWRITE = """
 import lance, lance_namespace, pyarrow
-rows = pyarrow.table({{"id": range(100, 140)}})
+rows = pyarrow.table({{"id": range(100, 120)}})
 lance.write_dataset(rows, {uri!r}, mode="overwrite", storage_options={options!r})
 namespace = lance_namespace.connect("rest", {properties!r})
 options = dict(namespace_client=namespace, table_id=["declared"], max_rows_per_file=1)
-lance.write_dataset(rows, mode="overwrite", **options).delete("id = 139")
+lance.write_dataset(rows, mode="overwrite", **options).delete("id = 119")
 """
 CONFIG_KEY = "pennon.reused_row_id_end"
 
@@ -36,6 +36,9 @@ CONFIG_KEY = "pennon.reused_row_id_end"
 def find_hits(name):
     """The requests that take the first row of version 1 for a row of the latest version."""
     table = cluster.connect().open_table(name)
+    # A table that is not registered gets stable row ids at 32 fragments.
+    for key in range(120, 135):
+        table.append([{"id": key}])
     assert wait_until(lambda: table.describe().has_stable_row_ids, 60)
     (new_row_id,) = table.append([{"id": 200}]).row_ids
     # The record must outlive a rollback.
