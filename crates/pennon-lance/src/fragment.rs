@@ -18,12 +18,16 @@ use pennon_core::{
 };
 use prost::Message;
 
-use crate::{error::Context, names::compute_deletion_file_id};
+use crate::{
+    error::Context, metadata_cache::get_or_encode_row_ids, names::compute_deletion_file_id,
+};
 
 /// The approximate size of a range segment. A bitmap takes one bit for each id that it spans.
 const RANGE_SEGMENT_BYTES: u64 = 12;
 /// Fewer ids of one 16-bit block are cheap in any encoding.
 const MIN_SPARSE_ROW_COUNT: usize = 1024;
+/// Fewer ranges of row ids are encoded as fast as their encoding is looked up.
+const MIN_CACHED_RANGE_COUNT: usize = 32;
 /// In a data file's fields, it marks a column whose values another file has replaced.
 pub(crate) const REPLACED_FIELD_ID: i32 = -2;
 
@@ -46,9 +50,13 @@ pub(crate) fn build_fragment_message(
     message.deletion_file = deletions.map(|it| build_deletion_message(table_id, it)).transpose()?;
     if has_stable_row_ids {
         let lineage = &fragment.lineage;
-        message
-            .row_id_sequence
-            .get_or_insert_with(|| InlineRowIds(encode_fragment_row_ids(fragment)));
+        message.row_id_sequence.get_or_insert_with(|| {
+            let encode = || encode_fragment_row_ids(fragment);
+            InlineRowIds(match fragment.row_ids.iter_ranges().len() < MIN_CACHED_RANGE_COUNT {
+                true => encode(),
+                false => get_or_encode_row_ids(table_id, fragment, encode),
+            })
+        });
         message
             .created_at_version_sequence
             .get_or_insert_with(|| InlineCreatedAtVersions(encode_versions(&lineage.created_at)));

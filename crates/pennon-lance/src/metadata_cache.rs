@@ -1,4 +1,4 @@
-//! The process's cache of parsed footers and page tables.
+//! The process's cache of parsed footers and page tables, and of row ids as manifests encode them.
 //!
 //! Lance's parsed metadata keeps slices of the buffers that it was read from, and Lance's own cache
 //! counts only the slices. Here the entries of a fragment are evicted together, and weigh as much
@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use lance_core::cache::{CacheBackend, CacheCodec, CacheEntry, CacheLoader, InternalCacheKey};
 use parking_lot::Mutex;
-use pennon_core::{DataFile, FileId, FileLocation, TableId};
+use pennon_core::{DataFile, FileId, FileLocation, Fragment, TableId};
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 64 << 20;
@@ -54,6 +54,24 @@ struct FragmentEntries {
     entries: HashMap<InternalCacheKey, (CacheEntry, usize)>,
     /// The buffers that were read before an entry was made, and so may be part of it.
     buffers: Vec<Weak<Vec<u8>>>,
+    /// Fragments with the same files may differ in their row ids, so the encoding names its fragment.
+    encoded_row_ids: Option<(Weak<Fragment>, Bytes)>,
+}
+
+/// Every manifest has the row ids of every fragment, and `encode` takes time for each scattered one.
+pub(crate) fn get_or_encode_row_ids(
+    table_id: TableId,
+    fragment: &Arc<Fragment>,
+    encode: impl FnOnce() -> Bytes,
+) -> Bytes {
+    let metadata = FragmentMetadata::open(table_id, &fragment.files);
+    let identity = Arc::downgrade(fragment);
+    let entry = metadata.fragment.lock().encoded_row_ids.clone();
+    entry.filter(|entry| entry.0.ptr_eq(&identity)).map(|entry| entry.1).unwrap_or_else(|| {
+        let encoding = encode();
+        metadata.fragment.lock().encoded_row_ids = Some((identity, encoding.clone()));
+        encoding
+    })
 }
 
 /// The cache that Lance sees during one read of one fragment.
@@ -104,7 +122,10 @@ impl Drop for FragmentMetadata {
         fragment.buffers.retain(|buffer| buffer.strong_count() > 0);
         let buffers = fragment.buffers.iter().filter_map(Weak::upgrade);
         let entry_sizes = fragment.entries.values().map(|entry| entry.1 + ENTRY_OVERHEAD_BYTES);
-        let size_bytes: usize = buffers.map(|buffer| buffer.len()).chain(entry_sizes).sum();
+        let row_id_sizes =
+            fragment.encoded_row_ids.iter().map(|it| it.1.len() + ENTRY_OVERHEAD_BYTES);
+        let size_bytes: usize =
+            buffers.map(|buffer| buffer.len()).chain(entry_sizes).chain(row_id_sizes).sum();
         if let Some(key) = self.key.take().filter(|_| size_bytes > 0) {
             CACHE.insert(key, (self.fragment.clone(), size_bytes as u64));
         }

@@ -226,6 +226,13 @@ impl PageStore {
             .all(|index| self.cache.contains(file.get_extent_key(index)))
     }
 
+    pub fn count_cached_bytes(&self, file: &StoredFile) -> u64 {
+        let indexes = StoredFile::get_extent_indexes(&(0..file.size_bytes));
+        let cached_indexes =
+            indexes.filter(|index| self.cache.contains(file.get_extent_key(*index)));
+        cached_indexes.map(|index| file.get_extent_range(index)).map(|it| it.end - it.start).sum()
+    }
+
     /// The bytes of `range` that lie in one extent.
     async fn read_extent_part(
         self: &Arc<Self>,

@@ -155,17 +155,22 @@ impl PageStore {
     /// Caches an object that the store has confirmed. It is best effort.
     pub async fn fill_object(&self, table_id: TableId, key: &str, data: Bytes) {
         self.record_object_size(table_id, key, data.len() as u64);
-        self.fill_stored_file(&self.resolve_object(table_id, key, data.len() as u64), data).await;
+        self.fill_stored_file(
+            &self.resolve_object(table_id, key, data.len() as u64),
+            data,
+            Admission::Normal,
+        )
+        .await;
     }
 
     /// Caches the contents of a file on the owners of its extents. It is best effort.
-    pub async fn fill_stored_file(&self, file: &StoredFile, data: Bytes) {
+    pub async fn fill_stored_file(&self, file: &StoredFile, data: Bytes, admission: Admission) {
         let mut extents_by_owner = BTreeMap::<NodeId, Vec<_>>::new();
         for (key, extent) in file.build_extents(&data) {
             extents_by_owner.entry(self.find_extent_owner(key)).or_default().push((key, extent));
         }
         let send = |(owner, extents): (_, Vec<_>)| async move {
-            self.send_extents(owner, &extents, Admission::Normal).await
+            self.send_extents(owner, &extents, admission).await
         };
         join_all(extents_by_owner.into_iter().map(send)).await;
     }

@@ -210,7 +210,10 @@ impl<'a> FileStager<'a> {
             .await?;
         if writer.tables.read_table(info.id, |table| table.has_gateway_readers()) == Some(true) {
             let stored_file = StoredFile::for_data_file(info, &file);
-            writer.pages.fill_stored_file(&stored_file, data).await;
+            writer
+                .pages
+                .fill_stored_file(&stored_file, data, pennon_cache::Admission::Normal)
+                .await;
         }
         Ok(NewFragment { files: vec![file], row_count })
     }

@@ -1,7 +1,10 @@
 //! Writes the live rows of several fragments as one file, or one for each shard, from cached rows,
 //! and commits them.
 
-use std::{iter, sync::Arc};
+use std::{
+    iter,
+    sync::{Arc, LazyLock},
+};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -21,7 +24,7 @@ use pennon_store::{Priority, Upload};
 use super::{
     Compactor,
     chunks::{CHUNK_BYTES, ChunkReader, SourceRow},
-    output_copy::OutputCopy,
+    output_copy::{OutputCopy, are_mostly_cached},
     planner::CompactionPlan,
     row_ranges::{RangeClass, RowRanges},
     stalled_reads::run_reads,
@@ -157,9 +160,11 @@ async fn write_fragments(
     let key_source = shard_map.is_some().then_some(&row_source);
     let outputs = cut_outputs(state, plan, &rows, shard_map.as_deref());
     let (mut fragments, mut uploads, mut pending_row_count) = (Vec::new(), Vec::new(), 0);
+    let has_cached_sources = LazyLock::new(|| are_mostly_cached(compactor, table, &plan.sources));
     for output_rows in outputs {
         let output_bytes = estimated_bytes * output_rows.len() / rows.len();
-        let copy = OutputCopy::reserve(compactor, table, state, output_bytes);
+        let copy =
+            OutputCopy::reserve(compactor, table, state, output_bytes, || *has_cached_sources);
         let file = write_file(compactor, schema, state, &mut reader, output_rows, key_source, copy)
             .await?;
         uploads.push(finish_file(compactor, file, key_source));
