@@ -425,8 +425,10 @@ impl Controller {
         };
         self.node_capacities.retain(|node_id, _| reports.contains_key(node_id));
         for (&node_id, report) in reports {
+            // A starting node reports no live bytes, so it would seem to have more room than the others.
+            let is_measured = is_periodic && report.load.live_bytes > 0;
             if report.load.capacity_bytes > 0
-                && (is_periodic || !self.node_capacities.contains_key(&node_id))
+                && (is_measured || !self.node_capacities.contains_key(&node_id))
             {
                 let current_bytes = compute_table_capacity(&report.load, get_table_bytes);
                 let capacity_bytes = self.node_capacities.entry(node_id).or_insert(current_bytes);

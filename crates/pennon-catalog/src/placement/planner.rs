@@ -58,6 +58,8 @@ const MAX_WARMING_SHARDS_PER_NODE: usize = 256;
 const MAX_MOVES_PER_STEP: usize = 64;
 /// A move costs its bytes plus this share of the node's, which favors few moves over tiny ones.
 const MOVE_OVERHEAD_SHARE: f64 = 0.01;
+/// No shard moves for balance while more than this share of all bytes waits for its second copy.
+const MAX_REPAIR_SHARE: f64 = 0.005;
 const MIN_MOVE_GAIN: f64 = 1e-5;
 /// After a move, the source must exceed the target's earlier usage by this share of the shard's
 /// bytes. Reported sizes and capacities fluctuate, so equal usages never compare as equal.
@@ -253,7 +255,9 @@ pub(super) fn plan_placements(
         planner.spread_key_shards(&mut shards);
         planner.balance_primaries(&mut shards);
         planner.transfer_first_copies(&mut shards, |shard| shard.bytes);
-        planner.move_shards(&mut shards);
+        if !is_repairing(&shards) {
+            planner.move_shards(&mut shards);
+        }
         planner.transfer_working_sets(&mut shards);
     }
 
@@ -266,6 +270,15 @@ pub(super) fn plan_placements(
         .filter(|(table, placement)| *placement != *table.placement)
         .map(|(table, placement)| (table.id, placement))
         .collect()
+}
+
+/// Whether shards that have one copy are warming a second, as after a loss, a return or a restart. Moves
+/// would take the bandwidth of those copies, and the nodes' usage has not settled.
+fn is_repairing(shards: &[Shard]) -> bool {
+    let lacks_copy =
+        |it: &&Shard| it.replicas.len() == 1 && it.planned.len() > 1 && !it.warming.is_empty();
+    let repaired_bytes: f64 = shards.iter().filter(lacks_copy).map(|shard| shard.bytes).sum();
+    repaired_bytes > MAX_REPAIR_SHARE * shards.iter().map(|shard| shard.bytes).sum::<f64>()
 }
 
 impl<'a> Planner<'a> {

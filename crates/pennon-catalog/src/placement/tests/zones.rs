@@ -105,3 +105,28 @@ fn lost_zone_that_returns_keeps_the_copies_that_were_not_replaced() {
     model.converge();
     assert_eq!((model.count_violations(3), model.count_copies().into_iter().min()), (0, Some(2)));
 }
+
+#[test]
+fn no_shard_moves_for_balance_until_a_restarted_node_is_warm() {
+    let mut model = Model::new(6, 4.0, 2400, 120_000.0);
+    model.nodes.push(NodeInput { id: NodeId(6), zone_number: 6, ..model.nodes[0].clone() });
+    model.nodes[0].has_restarted = true;
+    let count_moves = |model: &Model| {
+        // A hot table gets further copies as the mean load falls.
+        let entries = model.tables[100..].iter().flat_map(|table| &table.placement.warming_nodes);
+        entries.filter(|entry| entry.1 != NodeId(0)).count()
+    };
+    for _ in 0..3 {
+        model.run_step();
+        assert_eq!(count_moves(&model), 0);
+        model.nodes[0].has_restarted = false;
+        model.nodes[0].warmed_shards.clear();
+    }
+    for table in &model.tables {
+        if table.placement.warming_nodes.contains(&(0, NodeId(0))) {
+            model.nodes[0].warmed_shards.insert((table.id, RowId(0)));
+        }
+    }
+    model.converge();
+    assert!(model.measure_nodes()[6].1 > 10_000.0);
+}
