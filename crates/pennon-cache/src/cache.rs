@@ -112,6 +112,15 @@ impl PageCache {
         self.read_extent(key, ReadPriority::Background).await
     }
 
+    /// As [`Self::get_extent`], but only from RAM while [`Self::is_disk_overloaded`]. Use it for a caller
+    /// that has another source: an extent takes the disk as long as dozens of records.
+    pub async fn get_extent_unless_overloaded(&self, key: ExtentKey) -> Option<Extent> {
+        match self.is_disk_overloaded() {
+            true => self.ram.get_extent(key, false),
+            false => self.get_extent(key).await,
+        }
+    }
+
     /// Whether reads have queued for the disk for so long that more would only add delay.
     pub fn is_disk_overloaded(&self) -> bool {
         self.disk.as_ref().is_some_and(|disk| disk.is_overloaded())

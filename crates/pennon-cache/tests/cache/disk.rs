@@ -489,3 +489,24 @@ async fn erasure_leaves_no_byte_of_a_removed_extent_even_under_a_stale_table() {
     drop(cache);
     assert_eq!(count_readable_extents(&*open_cache(&config).await, 0..8).await, 7);
 }
+
+#[tokio::test]
+async fn overloaded_disk_reads_no_optional_extent() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = open_cache(&build_config(directory.path(), 256 * MIB)).await;
+    insert_extents(&cache, 0..200, Normal).await;
+    let (ram_numbers, disk_numbers): (Vec<_>, Vec<_>) =
+        (0..200).partition(|number| is_in_ram(&cache, *number, 0));
+    let [ram_key, disk_key] = [ram_numbers[ram_numbers.len() - 1], disk_numbers[0]].map(get_key);
+    assert!(cache.get_extent_unless_overloaded(disk_key).await.is_some());
+
+    // A read stays pending until its future is polled again.
+    let list_records = |&number| (0..RECORD_COUNT).map(move |index| [(get_key(number), index)]);
+    let addresses = Vec::from_iter(disk_numbers[1..].iter().flat_map(list_records));
+    let start_read = |address| Box::pin(cache.read_admitted_records(address, Normal));
+    let mut reads = Vec::from_iter(addresses.iter().map(|it| start_read(it.as_slice())));
+    reads.retain_mut(|read| read.now_or_never().is_none());
+    assert!(cache.is_disk_overloaded());
+    assert!(cache.get_extent_unless_overloaded(disk_key).await.is_none());
+    assert!(cache.get_extent_unless_overloaded(ram_key).await.is_some());
+}

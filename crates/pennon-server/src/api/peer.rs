@@ -21,8 +21,8 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
         GET_EXTENTS => {
             let mut extents = Vec::new();
             for key in decode_message::<Packed<Vec<u128>>>(&body)?.0.into_iter().map(ExtentKey) {
-                extents
-                    .extend(services.pages.cache.get_extent(key).await.map(|extent| (key, extent)));
+                let extent = services.pages.cache.get_extent_unless_overloaded(key).await;
+                extents.extend(extent.map(|extent| (key, extent)));
             }
             encode_extents(&extents)
         }

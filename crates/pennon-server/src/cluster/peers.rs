@@ -22,7 +22,8 @@ use crate::CacheConfig;
 
 /// The methods that cache nodes serve to each other.
 pub mod method {
-    /// A list of extent keys to the extents that the node has cached. It never waits for a load.
+    /// A list of extent keys to the extents that the node has cached. It never waits for a load, or for
+    /// an overloaded disk.
     pub const GET_EXTENTS: u8 = 64;
     /// The options of their insertion and extents, to an empty body.
     pub const INSERT_EXTENTS: u8 = 65;

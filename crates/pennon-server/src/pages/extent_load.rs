@@ -105,6 +105,10 @@ impl PageStore {
         let replicas = self.list_extent_replicas(*table_id, &pages, extent_index);
         let is_primary = replicas.first() == Some(&self.cluster.info.id);
         ensure!(is_primary, Unavailable, "this node is not the primary");
+        // The peer then reads the store. It often asks because this node did not answer its fetch in time.
+        let is_disk_needed =
+            self.cache.contains(extent.get_key()) && self.cache.is_disk_overloaded();
+        ensure!(!is_disk_needed, Overloaded, "too many reads are waiting for the disk");
         let options = if *is_demand { LoadOptions::DEMAND } else { LoadOptions::PREFETCH };
         if *is_demand && !self.cache.contains(extent.get_key()) {
             self.select_load_unit(&source, head, 0, false);
