@@ -109,6 +109,11 @@ impl Report {
         ] {
             write_series(formatter, name, series, format)?;
         }
+        // The mean of a run hides a few seconds in which the host took many cores.
+        if self.series.iter().any(|point| point.stolen_cores >= 1.0) {
+            let series = list_values(|point| point.stolen_cores);
+            write_series(formatter, "stolen cores", series, (short, 0))?;
+        }
         writeln!(
             formatter,
             "CPU           {:.2} cores busy, {:.2} stolen; service {:.2}, workers {:.2} \

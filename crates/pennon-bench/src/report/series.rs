@@ -27,6 +27,7 @@ pub struct Point {
     pub commit_p99_ms: f64,
     pub service_cores: f64,
     pub machine_cores: f64,
+    pub stolen_cores: f64,
     pub ram_bytes: u64,
     pub catalog_ram_bytes: u64,
     pub catalog_disk_bytes: u64,
@@ -73,6 +74,7 @@ fn add_sample(point: &mut Point, previous: &Sample, current: &Sample) {
     let interval_s = current.monotonic_s - previous.monotonic_s;
     point.service_cores = (current.sum_service_cpu_s() - previous.sum_service_cpu_s()) / interval_s;
     point.machine_cores = (current.machine.busy_s - previous.machine.busy_s) / interval_s;
+    point.stolen_cores = (current.machine.stolen_s - previous.machine.stolen_s) / interval_s;
     point.ram_bytes = current.sum_ram_bytes();
     let catalog_nodes = current.nodes.values().filter(|node| node.role == NodeRole::Catalog);
     point.catalog_ram_bytes = catalog_nodes.map(|node| node.ram_bytes).sum();
