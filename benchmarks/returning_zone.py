@@ -49,7 +49,9 @@ COUNTERS = {
 
 
 def build_shaping_command(device: str, megabytes_per_s: float) -> str:
-    shape = f"rate {megabytes_per_s}mbps burst 128kb limit 16mb"
+    """The burst takes 0.3 ms at that rate, and at least one packet."""
+    burst_bytes = max(9100, int(megabytes_per_s * 300))
+    shape = f"rate {megabytes_per_s}mbps burst {burst_bytes}b limit 16mb"
     return f"qdisc replace dev {device} root tbf {shape}\n"
 
 
@@ -66,11 +68,11 @@ def connect_nodes(cluster: Cluster, megabytes_per_s: float) -> None:
 
 
 def stall_link(process: Any, node_id: int, megabytes_per_s: float) -> None:
-    """Slows the link to `node_id` to 1% for 2 to 30 ms at a time, a quarter of the time."""
+    """Slows the link to `node_id` to 0.1% for 2 to 30 ms at a time, a quarter of the time."""
     with suppress(OSError, ValueError):
         while True:
             for share, duration_s in [
-                (0.01, random.uniform(0.002, 0.03)),
+                (0.001, random.uniform(0.002, 0.03)),
                 (1, random.random() / 10),
             ]:
                 command = build_shaping_command(f"port{node_id}", share * megabytes_per_s)
@@ -121,9 +123,9 @@ def print_seconds(series: list[dict[str, Any]], samples: dict[int, Any]) -> None
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="target/release/pennon")
-    parser.add_argument("--link-mb-per-s", type=float, default=400)
+    parser.add_argument("--link-mb-per-s", type=float, default=300)
     parser.add_argument("--outage-s", type=int, default=40, help="copies are replaced after 80%%")
-    parser.add_argument("--interval-s", type=int, default=15, help="from the return to the kill")
+    parser.add_argument("--interval-s", type=int, default=10, help="from the return to the kill")
     arguments, bench_arguments = parser.parse_known_args()
     return_at_s = CUT_AT_S + arguments.outage_s
     kill_at_s = return_at_s + arguments.interval_s
