@@ -88,3 +88,33 @@ The run fails one check: before the loss one node had 1,184 MiB and the others 2
 
 One run of `large-table.toml` passes with no degraded second: fetches 6.2, commits 121 and 1,342 fetches a CPU-second.
 Of two runs before `ec0e5fcd`, at 5.8 and 6.0, the second had failed with one degraded second before the event.
+
+## The writer's RAM
+
+The node at 37% was the writer. Staged rows of other nodes' shards had displaced its own, and were then removed. Nothing brought whole extents back, and single rows cannot fill RAM: its index has a slot for each KiB.
+A restart leaves the same state.
+
+| Option | Verdict |
+|---|---|
+| Stage a bulk load on the disk alone | Not built. It does not help after a restart, and the distribution would read each row back |
+| A job that walks the node's shards | Not built. It would not know which extents are read |
+| **A read of a narrow row copies its extent into unused RAM, in the background** | Chosen |
+
+One run at 1f71a103 on an idle machine, with `--phase-s 10`. The host was faster than in the run above, and the disk's read path had changed too.
+
+| Phase | Fetch p99, ms | Worst second | Commit p99 | RAM of the nodes, MiB |
+|---|---|---|---|---|
+| Fetches alone | 3.8 | 7.3 | | |
+| With upserts | 3.9 | 5.0 | 114 | 1,698, and 2,013 to 2,044 |
+| A node's loss | 3.6 | 7.1 | 127 | |
+| Its refill | 5.8 | 8.5 | 124 | 1,685, and 2,033 to 2,085 |
+| Its restart, ready after 1.8 s | 4.8 | 8.9 | 120 | |
+
+The writer stays lower, since the copies stop at 80% of the tier. A request took 141 µs with 0.6 disk reads, which is **1.77 times** the small table's. That table has 87% of its bytes in RAM against 53%,
+so the ratio compares disk reads with hits. It was 1.07 before, presumably because the small table then read the disk too.
+
+## Scattered keys
+
+The workloads' keys are consecutive, so they are [computed](key-sequences.md), and `narrow-rows.toml` paged none. `data.scattered_keys` restores that case.
+Its variant then keeps its latency, at a p99 of 5.6 ms against 5.1, with 2.6 RPC cores against 1.4 and three times the disk reads. It exceeds its RAM by a third.
+In a run of 16 million rows each voter took 350 to 410 MB after the load, which is the likely excess: every loaded key passes through the log.

@@ -73,3 +73,8 @@ The variant of `narrow-rows.toml` with half its rows ran once at about `3469607f
 Its median was 7.9 ms on 1.6 cores. In one simultaneous pair of smaller runs, the median was 8.7 ms, and 5.3 with `rpc_poll_interval_us=0`. So each hop of a `get` may wait for a poll.
 
 Not built: refusing any fetch that has waited for 700 ms. The node does not know the client's timeout, so with a slow store it would answer no miss.
+
+## On an idle machine
+
+At 1f71a103, the variant of `narrow-rows.toml` passed at its full size with a p99 of 5.05 ms in every second, no refusal, and 3.9 busy cores. So the failure above was that of a saturated machine.
+One run of `sustained_misses_time_out` on the same machine had no timeout and a peak of 282 MiB. The case stays a possible failure, since it shares its cores in the test suite.

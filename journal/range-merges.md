@@ -51,3 +51,24 @@ The peak resident size, with 56 MB of mapped files, was up to 19% over `memory_b
 A later run on a less busy machine had 1.2 B a row in its fragments, and no wrong answer. **It missed the limits** in the minute after its edits: the fetch p99 was 22 ms beside upserts,
 16 ms after the node's loss and 469 ms during its refill, which took 17 s. A commit cost 1.7 times the small table's. None of that was traced, and no earlier build was timed in this state.
 The voters took 816 MiB, probably for the two minutes of deltas that they keep.
+
+## Late merges
+
+The test of range merges once waited 90 s in vain, on nodes of 256 MiB with full disks. Seven runs of the earlier build did not repeat that, with disks of 64 to 96 MiB and load averages of up to 200.
+So both causes were read from the code, and the refusals were seen in one of those runs.
+
+| Cause | Change |
+|---|---|
+| A merge is cold if one sampled extent of a source is not cached, as after the eviction of a second copy. A cold merge of under 32 sources waited ten minutes unless deleted rows forced it, and a range merge has a few sources | Range merges and due cuts take their turn in the queue of cold merges at once |
+| A merge joined up to 2^20 rows at 96 B each on any node. It reserved at most a third of a pool of 15 MB, and the rest took the cache to its floor of 6 MB | The row limit follows the pool. A merge is also due at half of that limit |
+
+A base that a client appended with a million rows still merges whole, and its excess is not reserved.
+
+## Bulk upserts on small nodes
+
+The 469 ms above belong to the state after the edits, and not to the refill. With 6 million rows on nodes of 256 MiB, on 8 cores beside a load average of 200 and before those changes,
+the p99 was 459 ms with no fault and no write, and 137 ms in the refill. 0.9% of the fetches missed, RAM held 6% of the cached bytes, and a fetch read the disk 23 times. The nodes peaked at 326 to 462 MiB.
+
+The edits slow down as they proceed, from 90,000 to 20,000 rows a second there, and from 69,000 to 24,000 in the first 3 million of 10 million rows afterwards. A row takes 130 µs of CPU time on six nodes.
+The profile is flat, with no function over 4%. Its largest parts are the locator, the undo log and the pruning of extents, which every node repeats for every row of the table. A locator for each shard
+would divide those. On an idle machine, 10 million edits had not ended after 235 s, so the refill after them was not measured again.

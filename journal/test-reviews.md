@@ -229,7 +229,7 @@ before the first fault. It passed 120 of 120 runs, 12 at a time. Two new tests r
 
 `test_range_merges_keep_pins_and_lineage_through_the_loss_of_a_node[1000003]` failed once at 9b52a25b, on a saturated machine: its bases had not merged after 90 s. Seven further runs passed.
 In the four that were measured, the wait took up to 33 s, every run evicted pages, and three had failed merges beside refused reservations of memory. The failed run's logs were not kept.
-The cause is not fixed. A late merge is now an expected failure with a row in the known issues, after the same checks of every row. **That is weaker**, and nobody else has reviewed it.
+A late merge was an expected failure for a time. The test is strict again, after [two fixes](range-merges.md#late-merges).
 
 ## The upgrade cases and the manual's examples
 
