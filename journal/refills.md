@@ -120,3 +120,18 @@ traces no call to a live peer had timed out.
 | A node that restarted within `node_timeout_ms` joined before the catalog had committed its restart, and was listed as warm with an empty disk | The other replica was stopped before the refill, and 130 to 260 extents were loaded | The join waits up to 500 ms for that commit |
 
 With only the second fix, 5 of 24 runs failed. With both, none of 48 did. The three series ran one after another, at load averages of about 35 to 100.
+
+## On a quiet disk
+
+At 1f71a103, on an idle machine, `benchmarks/refill.py` refilled at 1,388, 1,286 and 1,278 MB/s. That is 55%, 60% and 63% of `fio`. Half of the destination's CPU time is the first touch of its RAM.
+These settings then alternated five times on 8 cores, with a disk that other work shared and on which `fio` wrote 1,579 to 1,978 MB/s:
+
+| Requests to the source, and writing threads | Copies enter RAM | MB/s |
+|---|---|---|
+| 6, 6 | Yes | 1,108, 1,124, 1,187, 1,216, 1,144 |
+| **10, 10** | Yes | 1,591, 1,547, 1,089, 1,239, 1,180 |
+| 10, 10 | Only where it is mapped already | 1,734, 1,263, 1,172, 1,234, 1,178 |
+| 10, 10 | No | 1,899, 1,334, 1,158, 1,097, 1,373 |
+| 16, 10 | Only where it is mapped already | 1,139, 1,051, 1,202, 1,015, 1,002 |
+
+In an earlier series, 16 requests with six threads gained nothing, and neither did writes of a whole batch.

@@ -22,7 +22,7 @@ use crate::{Extent, ExtentKey};
 /// The most pages of a batch with several extents.
 pub(super) const BATCH_PAGE_COUNT: usize = 320;
 /// A device needs several writes in flight to reach its rate.
-const MAX_THREAD_COUNT: u64 = 6;
+const MAX_THREAD_COUNT: u64 = 10;
 /// The cache has one thread, with its buffer, for this much of its memory.
 const MEMORY_BYTES_PER_THREAD: u64 = 96 << 20;
 

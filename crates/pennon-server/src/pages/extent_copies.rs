@@ -32,7 +32,7 @@ const REQUEST_BYTES: u64 = Extent::TARGET_BYTES as u64 * 3 / 4;
 /// The same for a reply and its actual size. The other keys are requested again.
 const REPLY_BYTES: u64 = 2 * REQUEST_BYTES;
 const MAX_REQUEST_KEY_COUNT: usize = 256;
-const MAX_REQUEST_COUNT_PER_SOURCE: usize = 6;
+const MAX_REQUEST_COUNT_PER_SOURCE: usize = 10;
 /// A node has one request in flight, and answers one, for this much of its memory.
 const MEMORY_BYTES_PER_REQUEST: u64 = 96 << 20;
 const MIN_REQUEST_COUNT: u64 = 4;
