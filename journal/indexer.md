@@ -45,4 +45,4 @@ The CPU includes a second thread's search each second.
 3. **A retraining kept new rows out** for over 24 s, and each kill restarted it. They are now indexed beside it.
 
 **Not met:** a p50 under 40 ms that does not grow. A search still makes about 90 requests for the newest small files and deletion files,
-and each version has a manifest and a mask that grow with the edited rows. Only a search inside the node avoids those.
+and each version has a manifest and a mask that grow with the edited rows. Only a search inside the node avoids those. [A later profile](search-through-lance.md) removed the waits for the store.

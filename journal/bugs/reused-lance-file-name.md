@@ -36,6 +36,8 @@ So a fix exists, but none with a bound. Only a refusal helps, even if Pennon's m
 keeps the client's own manifest. To refuse each of n random names and accept most others takes a few bits for each, wherever they are stored. The cheapest
 unbounded form, which was not built, writes the generations that the catalog evicts to the bucket, and reads them only for a table that has some.
 
+A location that changes with the epoch would separate a session's cache entries with no record at all. It was not built: clients store the location, and open handles would have to be refused.
+
 A node takes the epoch from its feed, so a commit can have [a stale one](commit-spans-two-name-epochs.md).
 
 **Tests.** The case `reused_generated_name_reads_old_file`, in which the fingerprints now refuse the name, and `each_generation_of_names_is_cached_under_another_epoch`.
