@@ -10,6 +10,7 @@ network:
 import argparse
 import collections
 import json
+import math
 import random
 import subprocess
 import sys
@@ -31,12 +32,14 @@ from namespace_cluster import (
 
 NODE_IDS = [*VOTER_IDS, *CACHE_IDS]
 CUT_AT_S, FINAL_DURATION_S = 5, 12
-WORKLOAD = """seed = 41
+# `read_rate` by 1 changes nothing. It gives the cut an event, to which degraded seconds belong.
+WORKLOAD = f"""seed = 41
 warmup_s = 8
-cluster = {zones = 3}
-read = {rate = 8000, connections = 2000, drift_rate = 0.001}
-write = {rate = 1600, writers = 40}
-pass = {fetch_p99_ms = 60, commit_p99_ms = 2000}
+cluster = {{zones = 3}}
+read = {{rate = 8000, connections = 2000, drift_rate = 0.001}}
+write = {{rate = 1600, writers = 40}}
+pass = {{fetch_p99_ms = 60, commit_p99_ms = 2000}}
+event = [{{at_s = {CUT_AT_S}, duration_s = 2, action = "read_rate", value = 1, degraded_s = 2}}]
 [data]
 tables = 960
 rows = 250_000
@@ -115,7 +118,8 @@ def print_seconds(series: list[dict[str, Any]], samples: dict[int, Any]) -> None
             for name, unit in COUNTERS.values()
         ]
         limits = [it.get("pennon_copy_limit_bytes_per_second", 0) / 1e6 for _, it in nodes]
-        figures = [point[it] for it in ["time_s", "fetch_p99_ms", "failed_fetch_count"]]
+        p99_ms = math.inf if point["fetch_p99_ms"] is None else point["fetch_p99_ms"]
+        figures = [point["time_s"], p99_ms, point["failed_fetch_count"]]
         figures += [point["late_fetch_count"], *increases, min(limits, default=0)]
         print(*(f"{it:7.0f}" for it in figures))
 
