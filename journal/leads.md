@@ -115,9 +115,7 @@ Of the 29 runs of six similar lines that were added from 1e19ebe2 to b5edf9dc, n
 
 ## After the runs on separate machines
 
-- `zone-loss.toml` stalled in seconds 93 and 94 in two of three runs at 9b52a25b, and not at 033d1fd0. That is about when the returned nodes become warm. Three changes act then: a node starts to report
-  its overhead, recovered pages are swept, and the parallel refill ends. None was ruled out.
-- The link's signal held the copy limit at its floor on every noisy link. A limit relative to the delay without copies was not tried.
-- The planner copied 200 GB while tables were read one after another. A copy should have to repay its bytes.
-- A late request starts pings every 10 ms, so many clients on a full link add to its load. 300 writers on one machine filled it.
+- `zone-loss.toml` stalled in seconds 93 and 94 in two of three runs at 9b52a25b. [Two traced runs](zone-loss.md#full-runs) did not, also when the returned nodes became warm in second 93.
+- The leader gave way at a zone's return on separate machines, and in no run in network namespaces.
+- The node of a shard admits every request of another shard's node, however slow its disk is. Those then wait for 1 s and load whole extents from the store.
 - 3 billion rows ran only from RAM, and only with consecutive keys.

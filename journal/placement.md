@@ -85,6 +85,20 @@ the primary of two replicas. Released clients decode placements strictly, so no 
 Nothing then reads a second copy, so no miss refills what it lost to eviction or never loaded. A paced sweep
 copies those extents from the other replica while the node has room.
 
+## Copies that do not repay their bytes
+
+On separate machines, reading 2,400 tables one after another moved 200 GB. The smoothed rate of each stayed high for seconds after its scan had ended.
+
+| Rule for a rate that more than doubles | Verdict |
+|---|---|
+| A fixed delay | Rejected: a small table under a sudden load needs its copies at once, and the scan of a large one outlasts any such delay |
+| Count it once its replies exceed the table's bytes | Exact, but the load reports have no bytes |
+| Count it after one fetch for every 5 rows, or after 1 s for every 16 MB and at most 30 s | Chosen. A table of a million rows at 50,000 fetches a second gets its copies 3 s later than before |
+
+In another run, nodes copied up to 4.7 GB after a clean restart of 5 s. A starting node reports no live bytes, so it seemed to have more room than the others. Its capacity is now kept until it is warm.
+And no shard moves for balance while over 0.5% of the bytes are warming their second copy. Any warming at all would let a stream of new tables stop the balancing for ever.
+Unit tests cover the surge and the pause of moves. **None of the three changes is measured at that size.**
+
 ## A cluster that is smaller than the data
 
 No node then has room for a whole shard, so nothing moved. With 8 tables of 650 MB on three nodes of 950 MB, the two

@@ -93,6 +93,15 @@ saw them complete. They now use the queue of maintenance. That queue admits 16 b
 The pages of shards that had left meanwhile stayed live, and evicted second copies. An extent's key does not name its table, so the cache marks what it recovers, and warming's lookups
 clear the mark. The rest becomes a scan's once the node is warm. Deleting it was rejected: the planner may return a shard, and only a read asks for the gateway's pages.
 
+## A noisy link
+
+A ping that was 5 ms over the shortest counted as a queue. On links with 2 to 30 ms of noise that held the limit at its floor. The pings at up to 1.5 times the floor now measure the noise, once the queue of a
+higher rate has had 250 ms to drain, and a ping counts if it is 5 ms over the third highest of 64. Sampling while no copy runs was rejected: an idle cluster would ping for ever, and a restarted node would have no samples.
+The noise counts up to 40 ms, so that a link which is full at the floor still limits the rate, and it is forgotten after 20 s.
+
+In the unit test's model, a link of 400 MB/s with that noise carries over 200 MB/s. [In network namespaces](zone-loss.md#connections-that-stay-silent-after-a-partition), copies ran 2.4 times as fast,
+and the fetch p99 during them rose from 35 to 45 ms.
+
 ## What was wrong at first
 
 - **Key indexes.** A restarted node copies nothing, but reads all rows of its small fragments for their keys. Those reads had a fetch's

@@ -57,6 +57,12 @@ The later build also moves [a slow leader](failover.md), which is what removes t
 compiled at optimization level 1. Both of its runs with delay **miss** the limit of 2. In the first row's run, the late fetches of each
 degraded second were on all four unimpaired nodes in the same 20 ms, which points to a stall of the machine. No run was on an idle one.
 
+## Pings on a full link
+
+Each late request starts pings, 10 ms apart, and on a full link every request is late. A fixed budget was rejected: by the penalty's arithmetic, a node that stops for 30 of every 100 ms stays slow only at over 20 pings a second.
+But some of that node's pings are prompt, and on a full link none is. So after two late pings in a row, a slow node's next one waits for four times their round trip, up to 400 ms.
+At a round trip of 40 ms that is 5 pings a second in place of 20. A further stall of such a node is found later by that interval. It has not run with 300 writers on one machine.
+
 ## Whole workloads
 
 One run each on the idle machine, on `d53cd7a3`, which also has the catalog's changes. No fetch failed.

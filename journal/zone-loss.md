@@ -36,12 +36,61 @@ One run of `many-tables-zone-loss.toml` at 033d1fd0, before the second change, *
 - **What stands in the way.** A fifth of that workload's fetches open a table, on background threads of low priority. In the log of slow requests of a run on 8 busy cores, that stage was usually
   the longest, at 13 to 25 ms. The return of the empty zone degraded one pinned second there. Building the index and the keys of the smallest tables on the fetch's thread is the next thing to try.
 
+A traced run at 578133bc failed too, with a p99 of 9.9 ms and no failed fetch. The pause had 5% late pinned fetches and the kill 4%, and seconds 50 and 55 had 2% late fetches.
+
+| Period | Trace |
+|---|---|
+| After the election | The disk's mean read rose from 0.2 to 2.3 ms while the `latest` backlog was released |
+| The kill | The dead leader's sockets closed after 200 ms. The time that fetches waited for indexes rose 30-fold, as second copies opened their tables |
+| Second 50 | The disk read 610 MB/s for 0.5 s. Two thirds of the late fetches were marked as misses, and the logged ones had waited mostly for an index |
+
+The keys of a table that a fetch opens are read in the disk's queue of maintenance, behind copies and merges. Reading them at the fetch's priority was not tried: the p99 was the same at 033d1fd0, which did so.
+
 ## A zone that returns
 
 On 15 machines at 200,000 fetches/s, a zone that came back from a partition of 75 s cost 40 s and a million failed fetches. Its five nodes got the histories of all their open tables at once, in batches of 16 MiB,
 which saturated the leader's link until the healthy nodes lost their sessions. And they were listed as reachable from their first heartbeat, so clients sent them fetches that could only wait.
 What such nodes have missed is now paced, and they stay unreachable until they have applied it. Other sessions are not paced, since a failover during a bulk load also renews large deltas.
-**Neither change has run on separate machines.** The pages of the missed commits still arrive later, from peers.
+The pages of the missed commits arrive later, from peers. With both changes, the return and a second zone's loss still failed 0.3 to 1 million fetches there.
+
+### Connections that stay silent after a partition
+
+`benchmarks/returning_zone.py` cuts a zone off for 40 s, and kills another 10 s after its return. The plan was to copy the missed rows first and unpaced. But its first run failed 244 fetches with
+no miss and no store load, 6 s after the returned nodes were warm. They were timeouts with no error, which ended 26 s after the return.
+
+TCP doubles its retransmission timeout: from 0.2 s, it sends again after 25, 51 and 102 s. So each connection that had carried a call into the cut stayed silent, for up to the cut's length, while the node answered pings
+on the one connection that their timeouts had replaced. Hedges hid that until the other copy died. Copies between peers use such connections too, with a timeout of 30 s. After the cut of 75 s on separate machines,
+that silence would have lasted for 27 to 50 s, which covers both bad periods. This is inferred from the timing and from the fix's effect: no socket's state was recorded.
+
+| Option | Verdict |
+|---|---|
+| While a node is down, each failed ping counts as a timeout of its connections with an unanswered call | Chosen. They close after 2 s without a byte, so a slow transfer and an idle connection stay |
+| A short `TCP_USER_TIMEOUT` | Not built. It also closes a connection whose reader only applies backpressure, and a lost reply leaves the caller's side open |
+| Close them when the node returns | Not built. Their calls would fail then, which marks the node as down again |
+| A returned node serves its old rows while it warms | Not built. It warms within 10 s here, and copies only the extents that it lacks |
+
+Three alternating runs of each on 8 reserved cores of a busy machine, with 8,000 fetches and 1,600 commits a second, and links of 300 MB/s that stall for 2 to 30 ms a quarter of the time.
+The second build also has [the pacer's new signal](refills.md#a-noisy-link) and [the planner's rules](placement.md#copies-that-do-not-repay-their-bytes), whose parts were not separated. No answer was wrong.
+
+| | 578133bc | 190182e3 |
+|---|---|---|
+| Failed fetches | 37, 599, 1,372 | 0, 0, 0 |
+| Seconds with a p99 over 60 ms after the second zone's loss | 1, 4, 5 | 0, 0, 0 |
+| The same between the cut's first second and that loss | 0, 1, 1 | **3, 0, 1** |
+| Misses | 0.041%, 0.016%, 0.024% | Under 0.001% |
+| MB copied in the 7 s in which the lost copies were replaced | 478, 443, 443 | 929, 1,130, 1,202 |
+| The median second's p99 then, in ms. It is 27 to 30 without copies | 36, 36, 33 | **48, 39, 49** |
+
+With 15 s between the return and the kill, 578133bc failed 244 fetches in one run, and none in one with narrow rows, whose hedges had ended 1 s before the kill.
+The leader did not give way at the return in any run, so its change on separate machines is not explained.
+
+### A slow disk that holds the only copy
+
+On separate machines with 100 GB on disk, one node wrote 57 MB/s during the cut, with no copy and 1 MB/s of compaction. It coordinated fetches of a table with several shards. Whenever the node of another shard
+did not answer within 1 s, it loaded that shard's whole extents, 174 a second, and 135 of them from peers. So the slow disk got far larger reads than those that it had failed to finish.
+A node with an overloaded disk now gives a peer an extent only from RAM, and the peer reads the store. Its gain is not measured.
+
+Paced copies keep their floor of 32 MB/s on such a disk. One refused 1,400 fetches a second while no node copied more than 18 MB/s, and only a second copy ends that.
 
 ## Restarts
 
@@ -70,6 +119,17 @@ On an otherwise idle 32-core EPYC VM, without link-time optimization. Latencies 
 | Fails, with 377 in the worst 10 s | 0.01 | 27 | 371 | 0 | 2 | 3 (21%), 5 (13%), 93 (23%), 94 (61%) |
 
 Both failures include seconds 93 and 94, which are 18 s after the dead zone's return. The cause was not traced.
+
+Three more runs at `578133bc` sampled the disk and the CPU four times a second, and the nodes' metrics each second:
+
+| Result | Cores stolen | Fetch | Degraded seconds of events | Others | The returned nodes were warm at |
+|---|---|---|---|---|---|
+| Unknown: the sampler failed on a second with an infinite p99 | 196 s of waiting for the host | | | | |
+| Fails | 0.42 | 10.0 | 2 | 0 to 2, while the host took 6 to 19 cores and a disk read took up to 9 ms | 93.1 s, with a p99 of 3 to 4 ms |
+| Passes | 0.00 | 2.8 | 2 | None | 88.3 s, with a p99 of 2 ms |
+
+So the report of the overhead, the sweep and the end of the refill cause no stall by themselves, and **the stall of seconds 93 and 94 is neither reproduced nor explained**. Discards were steady at 120 a second.
+A run's mean hid the stolen cores, so the report now has them for each second.
 
 One run of `rolling-restart.toml` at `8beb6684`, with 0.08 cores stolen, fails. The restarts have 1 degraded second (1% late), and the drain 2 (34% and 12% late, in seconds 118 and 123).
 Its fetch p99 is 3.8, with no failed fetch. It has 877 fetches a CPU-second, where `553c9389` had 1,514 and 1,370 on another VM. The two were not run side by side.
