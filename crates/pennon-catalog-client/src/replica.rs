@@ -92,13 +92,21 @@ impl Replica {
     /// Renews every subscription. It must precede the session's first read barrier.
     pub fn attach_session(&self, session: &Arc<Session>) {
         let mut state = self.state.lock();
-        let tables = state.tables.iter().map(|(id, table)| (*id, table.get_version())).collect();
-        let renewal_count = session.change_subscriptions(tables, Vec::new());
-        for subscription in state.tables.values_mut() {
-            if let Subscription::CatchingUp { change_count, .. } = subscription {
-                *change_count = renewal_count;
+        let (mut added_tables, mut change_counts) = (Vec::new(), Vec::new());
+        let mut renewed_tables = Vec::with_capacity(state.tables.len());
+        for (table_id, subscription) in &mut state.tables {
+            match subscription {
+                Subscription::Installed { version, .. } => {
+                    renewed_tables.push((*table_id, *version))
+                }
+                Subscription::CatchingUp { history, change_count, .. } => {
+                    added_tables.push((*table_id, history.get_head().version));
+                    change_counts.push(change_count);
+                }
             }
         }
+        let renewal_count = session.change_subscriptions(added_tables, Vec::new(), renewed_tables);
+        change_counts.into_iter().for_each(|change_count| *change_count = renewal_count);
         (state.session, state.assembler) = (Some(session.clone()), HistoryAssembler::default());
     }
 
@@ -117,7 +125,7 @@ impl Replica {
         }
         let subscription = tables.entry(table_id).or_insert_with(|| {
             let change_count = session.as_ref().map_or(0, |session| {
-                session.change_subscriptions(vec![(table_id, version)], Vec::new())
+                session.change_subscriptions(vec![(table_id, version)], Vec::new(), Vec::new())
             });
             Subscription::CatchingUp { history, waiters: Vec::new(), change_count }
         });
@@ -134,7 +142,7 @@ impl Replica {
             return;
         }
         if let (Some(_), Some(session)) = (state.tables.remove(&table_id), &state.session) {
-            session.change_subscriptions(Vec::new(), vec![table_id]);
+            session.change_subscriptions(Vec::new(), vec![table_id], Vec::new());
         }
     }
 

@@ -76,10 +76,16 @@ impl Session {
         &self,
         added_tables: Vec<(TableId, Version)>,
         removed_tables: Vec<TableId>,
+        renewed_tables: Vec<(TableId, Version)>,
     ) -> u64 {
         let change_count = self.change_count.load(Ordering::Acquire);
-        let request =
-            ChangeSubscriptions { session_id: self.id, change_count, added_tables, removed_tables };
+        let request = ChangeSubscriptions {
+            session_id: self.id,
+            change_count,
+            added_tables,
+            removed_tables,
+            renewed_tables,
+        };
         let reply = encode_message(&request)
             .and_then(|body| self.connection.send(method::CHANGE_SUBSCRIPTIONS, body));
         // A failure ends the session. If it has ended, the next session renews the subscriptions.

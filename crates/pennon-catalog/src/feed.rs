@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use pennon_core::{
     ClusterMetadata, HistoryPart, MAX_HISTORY_PART_BYTES, NodeId, Result, TableId, Version, ensure,
@@ -75,10 +75,15 @@ impl Drop for Session {
     }
 }
 
+/// The tables of a renewal whose head may be another version than the node's.
+pub(crate) type OutdatedIds = Mutex<HashSet<TableId>>;
+
 #[derive(Default)]
 struct Sessions {
     sessions: BTreeMap<SessionId, Session>,
-    subscribers: HashMap<TableId, Vec<SessionId>>,
+    subscribers: HashMap<TableId, SmallVec<[SessionId; 2]>>,
+    /// Those of the renewals that are being compared with the state.
+    outdated_id_sets: Vec<Weak<OutdatedIds>>,
     /// It may name sessions that have ended.
     node_sessions: HashMap<NodeId, SmallVec<[SessionId; 1]>>,
     /// Followers keep them too, for when they lead.
@@ -117,6 +122,13 @@ impl RecentChanges {
 impl Sessions {
     fn get_session(&mut self, id: SessionId) -> Result<&mut Session> {
         self.sessions.get_mut(&id).ok_or_else(build_ended_session_error)
+    }
+
+    fn add_subscriber(&mut self, table_id: TableId, id: SessionId) {
+        let subscribers = self.subscribers.entry(table_id).or_default();
+        if !subscribers.contains(&id) {
+            subscribers.push(id);
+        }
     }
 
     /// Ends the session unless it has had `change_count` subscription changes. After a lost one,
@@ -188,11 +200,36 @@ impl Feed {
         Ok(id)
     }
 
-    /// The caller holds the lock of `state`.
+    /// Compares `tables` with a copy of `state`, and adds each table that has an event after that copy
+    /// until the result is dropped. After an election all nodes renew at once, and every read barrier
+    /// would wait for all these comparisons if they held a lock.
+    pub fn track_outdated_tables(
+        &self,
+        state: &Mutex<CatalogState>,
+        tables: &[(TableId, Version)],
+    ) -> Arc<OutdatedIds> {
+        let outdated_ids = Arc::<OutdatedIds>::default();
+        if !tables.is_empty() {
+            let records = {
+                let state = state.lock();
+                self.sessions.lock().outdated_id_sets.push(Arc::downgrade(&outdated_ids));
+                state.tables.clone()
+            };
+            let outdated_tables = tables.iter().filter(|(table_id, version)| {
+                records.get(table_id).is_none_or(|table| table.get_version() != *version)
+            });
+            let table_ids = Vec::from_iter(outdated_tables.map(|(table_id, _)| *table_id));
+            outdated_ids.lock().extend(table_ids);
+        }
+        outdated_ids
+    }
+
+    /// The caller holds the lock of `state`. `outdated_ids` tracks the request's `renewed_tables`.
     pub fn change_subscriptions(
         &self,
         state: &CatalogState,
         request: ChangeSubscriptions,
+        outdated_ids: &OutdatedIds,
     ) -> Result<()> {
         let id = request.session_id;
         let feed = &mut *self.sessions.lock();
@@ -209,10 +246,22 @@ impl Feed {
             {
                 let change_count = request.change_count;
                 session.push_event(FeedEvent::CaughtUp { table_id, change_count });
-                let subscribers = feed.subscribers.entry(table_id).or_default();
-                if !subscribers.contains(&id) {
-                    subscribers.push(id);
-                }
+                feed.add_subscriber(table_id, id);
+            }
+        }
+        let outdated_ids = outdated_ids.lock();
+        feed.subscribers.reserve(request.renewed_tables.len());
+        for (table_id, version) in request.renewed_tables {
+            if !outdated_ids.contains(&table_id)
+                || queue_missed_versions(
+                    feed.get_session(id)?,
+                    state,
+                    table_id,
+                    version,
+                    &mut remaining_bytes,
+                )
+            {
+                feed.add_subscriber(table_id, id);
             }
         }
         let (session, unreachable_ids) = (feed.get_session(id)?, &state.metadata.unreachable_nodes);
@@ -226,8 +275,10 @@ impl Feed {
 
     /// The caller holds the lock of the state.
     pub fn publish_events(&self, events: Vec<FeedEvent>, metadata: &ClusterMetadata) {
-        let Sessions { sessions, subscribers, node_sessions, recent_changes, .. } =
-            &mut *self.sessions.lock();
+        let Sessions {
+            sessions, subscribers, outdated_id_sets, node_sessions, recent_changes, ..
+        } = &mut *self.sessions.lock();
+        outdated_id_sets.retain(|ids| ids.strong_count() > 0);
         for event in events {
             if let FeedEvent::MetadataChanges { version, changes } = &event {
                 recent_changes.record_changes(changes, *version);
@@ -240,6 +291,9 @@ impl Feed {
                     continue;
                 }
             };
+            for outdated_ids in outdated_id_sets.iter().filter_map(Weak::upgrade) {
+                outdated_ids.lock().insert(table_id);
+            }
             let mut subscriber_ids = SmallVec::<[_; 4]>::new();
             for id in subscribers.get(&table_id).into_iter().flatten() {
                 if let Some(session) = sessions.get_mut(id) {
@@ -466,15 +520,16 @@ fn queue_missed_versions(
 
 #[cfg(test)]
 mod tests {
-    use pennon_core::{Change, DeletedRow, Delta, Operation, RowId};
+    use pennon_core::{Change, DeletedRow, Delta, Operation, RowId, TableState};
 
     use super::*;
+    use crate::state::{Retention, TableRecord};
 
     #[tokio::test(start_paused = true)]
     async fn acknowledgement_waits_for_a_subscriber_until_it_is_late() {
         let (feed, table_ids, holder_ids) = (Feed::default(), [TableId(1)], BTreeSet::new());
         let session_id = feed.open_session(&CatalogState::default(), None, None).unwrap();
-        feed.sessions.lock().subscribers.insert(table_ids[0], vec![session_id]);
+        feed.sessions.lock().subscribers.insert(table_ids[0], [session_id][..].into());
         let poll_feed = |event_count| feed.take_batch(SessionPosition { session_id, event_count });
         assert_eq!(poll_feed(0).unwrap().events.len(), 1);
         let mut delivery = Box::pin(feed.wait_for_delivery(&table_ids, &holder_ids));
@@ -550,6 +605,54 @@ mod tests {
         }))
     }
 
+    fn build_renewal(
+        session_id: SessionId,
+        renewed_tables: Vec<(TableId, Version)>,
+    ) -> ChangeSubscriptions {
+        let (change_count, added_tables, removed_tables) = Default::default();
+        ChangeSubscriptions {
+            session_id,
+            change_count,
+            added_tables,
+            removed_tables,
+            renewed_tables,
+        }
+    }
+
+    #[test]
+    fn renewal_gets_the_changes_from_before_and_during_its_comparison_and_no_other_event() {
+        let (feed, state) = (Feed::default(), Mutex::new(CatalogState::default()));
+        let set_version = |id, version| {
+            let head = TableState {
+                version: Version(version),
+                ..TableState::new_uncommitted(TableId(id))
+            };
+            let table = TableRecord::new(head, Retention::new(1, 0), 0);
+            state.lock().tables.insert(TableId(id), Arc::new(table));
+        };
+        [(1, 5), (2, 6), (3, 5)].into_iter().for_each(|(id, version)| set_version(id, version));
+        let session_id = feed.open_session(&state.lock(), Some(0), None).unwrap();
+        let renewal =
+            build_renewal(session_id, (1..=4).map(|id| (TableId(id), Version(5))).collect());
+
+        let outdated_ids = feed.track_outdated_tables(&state, &renewal.renewed_tables);
+        state.lock().tables.remove(&TableId(3));
+        feed.publish_events(vec![FeedEvent::DropTable(TableId(3))], &ClusterMetadata::default());
+        feed.change_subscriptions(&state.lock(), renewal, &outdated_ids).unwrap();
+        feed.publish_events(vec![FeedEvent::DropTable(TableId(1))], &ClusterMetadata::default());
+
+        let batch = feed.take_batch(SessionPosition { session_id, event_count: 0 }).unwrap();
+        assert!(matches!(
+            batch.events[..],
+            [
+                FeedEvent::InstallTable(TableId(2), _),
+                FeedEvent::DropTable(TableId(3)),
+                FeedEvent::DropTable(TableId(4)),
+                FeedEvent::DropTable(TableId(1)),
+            ]
+        ));
+    }
+
     #[test]
     fn batch_ends_after_its_target_size() {
         let events = vec![build_delta_event(TARGET_BATCH_BYTES); 3].into();
@@ -566,10 +669,8 @@ mod tests {
             for event in vec![build_delta_event(CATCH_UP_BATCH_BYTES); 100] {
                 feed.sessions.lock().get_session(session_id).unwrap().push_event(event);
             }
-            let (change_count, added_tables, removed_tables) = Default::default();
-            let renewal =
-                ChangeSubscriptions { session_id, change_count, added_tables, removed_tables };
-            feed.change_subscriptions(&state, renewal).unwrap();
+            let renewal = build_renewal(session_id, Vec::new());
+            feed.change_subscriptions(&state, renewal, &OutdatedIds::default()).unwrap();
             let (started_at, mut position) =
                 (Instant::now(), SessionPosition { session_id, event_count: 0 });
             while position.event_count < 101 {

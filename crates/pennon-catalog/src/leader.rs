@@ -14,9 +14,9 @@ use pennon_core::{
     ensure, error,
 };
 use pennon_proto::catalog::{
-    BarrierReply, BarrierRequest, BarrierSpacing, Command, CommandOptions, CommandResult,
-    CommitOperation, FeedEvent, Heartbeat, HeartbeatReply, LeaseKind, MIN_THROTTLED_COMMIT_BYTES,
-    method, needs_admission,
+    BarrierReply, BarrierRequest, BarrierSpacing, ChangeSubscriptions, Command, CommandOptions,
+    CommandResult, CommitOperation, FeedEvent, Heartbeat, HeartbeatReply, LeaseKind,
+    MIN_THROTTLED_COMMIT_BYTES, method, needs_admission,
 };
 use pennon_raft::Term;
 use pennon_transport::{Body, decode_message, encode_message, run_detached};
@@ -188,8 +188,15 @@ impl Leader {
                 }
             }
             method::CHANGE_SUBSCRIPTIONS => {
-                let request = decode_message(&body)?;
-                encode_message(&replica.feed.change_subscriptions(&replica.state.lock(), request)?)
+                let (feed, request) =
+                    (&replica.feed, decode_message::<ChangeSubscriptions>(&body)?);
+                let outdated_ids =
+                    feed.track_outdated_tables(&replica.state, &request.renewed_tables);
+                encode_message(&feed.change_subscriptions(
+                    &replica.state.lock(),
+                    request,
+                    &outdated_ids,
+                )?)
             }
             method::HEARTBEAT => {
                 let cluster_version = self.context.replica.get_cluster_version();

@@ -28,6 +28,9 @@ pub struct ChangeSubscriptions {
     /// Each with the newest version that the subscriber holds.
     pub added_tables: Vec<(TableId, Version)>,
     pub removed_tables: Vec<TableId>,
+    /// As `added_tables`, for those that the node installed in an earlier session. They get no `CaughtUp`.
+    #[serde(default, with = "pennon_core::encoding::packed")]
+    pub renewed_tables: Vec<(TableId, Version)>,
 }
 
 /// The events after the polled position. It is empty if none
