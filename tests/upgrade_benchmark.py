@@ -14,7 +14,9 @@ from cluster import BINARY, REPOSITORY_ROOT, run_command, start_cluster, wait_un
 from rolling import NodeRestarter
 
 CLUSTER_OPTIONS = ["--zones=3", "--cache-nodes=6", "--memory-bytes=512MiB", "--disk-bytes=1GiB"]
-WORKLOAD_SETTINGS = ["event=[]", "data.rows=300000", "data.tables=600", "warmup_s=5"]
+# The bench restarts no node of a running cluster, but applies the limit of the event.
+EVENT_SETTING = 'event=[{at_s=0,action="restart_nodes",degraded_s=0}]'
+WORKLOAD_SETTINGS = [EVENT_SETTING, "data.rows=300000", "data.tables=600", "warmup_s=5"]
 WARMUP_S = 10
 RESTART_INTERVAL_S = 2
 
