@@ -347,3 +347,23 @@ def test_shared_object_of_an_earlier_release_fails_the_purge(own_cluster, secret
     own_cluster.connect_store().delete_object(**old_object)
     table.purge()
     assert find_copies(own_cluster, secret) == []
+
+
+def test_later_purge_scans_only_later_objects(tmp_path, secret):
+    with start_cluster(tmp_path, *SETTINGS, "--catalog-set=transaction_lifetime_s=10") as cluster:
+        table = connect(cluster).create_table("t", make_rows("kept", 1), primary_key="id")
+        for index in range(2):
+            table.append(make_rows(secret, 1))
+            table.delete(keys=[f"{secret}-0"])
+            [key, *_] = [key for key in find_copies(cluster, secret) if "/shared/" in key]
+            table.purge()
+            assert find_copies(cluster, secret) == []
+            if index == 0:
+                # A scan of this object would fail. Its key starts with its time in milliseconds.
+                time_ms = int(key[-32:-20], 16) - 30_000
+                bucket, key = (
+                    cluster.ready["store"]["bucket"],
+                    f"{key[:-32]}{time_ms:012x}{key[-20:]}",
+                )
+                cluster.connect_store().put_object(Bucket=bucket, Key=key, Body=b"LANC")
+    shutil.rmtree(tmp_path / "data")

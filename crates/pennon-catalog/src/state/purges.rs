@@ -25,6 +25,12 @@ pub(crate) struct PurgeRecord {
     pub erased_version: Version,
     /// Why the leader has given up the last purge.
     pub error: Option<Error>,
+    /// Earlier shared objects and archive objects have been erased, and need no further scan.
+    #[serde(default)]
+    pub scanned_until_ms: u64,
+    /// Whether a cache node was down during the last purge, and may yet finish an old upload.
+    #[serde(default)]
+    has_missed_node: bool,
 }
 
 impl PurgeRecord {
@@ -69,7 +75,10 @@ impl CatalogState {
         upload_floor_ms: u64,
     ) -> Result<()> {
         self.check_purge(table_id, Version(u64::MAX))?;
+        let has_missed_node = !self.metadata.unreachable_nodes.is_empty();
+        let is_pending = self.pending_purges.contains_key(&table_id);
         let record = self.get_table_mut(table_id)?.purge.get_or_insert_default();
+        record.has_missed_node = has_missed_node || is_pending && record.has_missed_node;
         record.start_version = record.start_version.max(start_version);
         record.upload_floor_ms = record.upload_floor_ms.max(upload_floor_ms);
         Ok(())
@@ -136,9 +145,15 @@ impl CatalogState {
             return;
         }
         self.pending_purges.remove(&table_id);
+        let are_nodes_up = self.metadata.unreachable_nodes.is_empty();
+        // A request that a running node has given up may take effect late too.
+        let settled_until_ms = purge.upload_floor_ms.saturating_sub(self.floors.cleanup_delay_ms);
         if let Some(record) = self.get_table_mut(table_id).ok().and_then(|it| it.purge.as_mut()) {
             if error.is_none() {
                 record.erased_version = purge.first_version;
+                if are_nodes_up && !record.has_missed_node {
+                    record.scanned_until_ms = settled_until_ms;
+                }
             }
             record.error = error;
         }

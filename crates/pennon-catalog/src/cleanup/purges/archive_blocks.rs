@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// One trailer in 64 lists every table.
-const READ_CONCURRENCY: usize = 16;
+const READ_CONCURRENCY: usize = 64;
 /// The objects that are in memory at a time, unless one is larger.
 const MAX_REWRITE_BYTES: u64 = 64 << 20;
 
@@ -79,10 +79,7 @@ async fn visit_trailers<F: Future<Output = Result<()>>>(
 ) -> Result<()> {
     let owned_since_ms = leader.context.replica.state.lock().get_ownership_start_ms().unwrap_or(0);
     // An object id is at least the time of its reservation.
-    let get_start_id = |purge: &&PendingPurge| match layout::has_default_location(&purge.info) {
-        true => purge.table.added_at_ms,
-        false => owned_since_ms,
-    };
+    let get_start_id = |purge: &&PendingPurge| purge.get_scan_start_ms().max(owned_since_ms);
     let Some(start_id) = purges.iter().map(get_start_id).min() else { return Ok(()) };
     let end_id = purges.iter().map(|it| it.table.archive.first_object_id).max().unwrap_or(0);
     let (mut cursor, visit) = (format_object_key(start_id.saturating_sub(1)), &visit);

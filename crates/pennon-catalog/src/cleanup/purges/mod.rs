@@ -23,11 +23,24 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Each request to the store has its own retries.
 const MAX_ATTEMPT_COUNT: usize = 4;
+/// A node's estimate of catalog time lags by far less.
+const EPOCH_MARGIN_MS: u64 = 60_000;
 
 struct PendingPurge {
     state: PurgeState,
     info: Arc<TableInfo>,
     table: Arc<TableRecord>,
+}
+
+impl PendingPurge {
+    /// No shared object or archive object from before this time holds anything to erase.
+    fn get_scan_start_ms(&self) -> u64 {
+        // A restore changes the time at which a table was added, and its id.
+        let is_original = pennon_core::layout::has_default_location(&self.info);
+        let added_at_ms = if is_original { self.table.added_at_ms } else { 0 };
+        let scanned_until_ms = self.table.purge.as_ref().map_or(0, |it| it.scanned_until_ms);
+        added_at_ms.saturating_sub(EPOCH_MARGIN_MS).max(scanned_until_ms)
+    }
 }
 
 /// The purges that have failed for a reason of their own.

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pennon_core::{ErrorKind, Result, SharedObjectId, error, layout};
 use pennon_store::{FileOwner, ObjectInfo};
 
-use super::{Failures, PendingPurge, list_next_page};
+use super::{EPOCH_MARGIN_MS, Failures, PendingPurge, list_next_page};
 use crate::{
     cleanup::{Cleaner, reachability::Candidates},
     state::StoredObject,
@@ -17,19 +17,10 @@ use crate::{
 const READ_CONCURRENCY: usize = 256;
 /// Each holds two copies of an object of up to 9 MiB.
 const REWRITE_CONCURRENCY: usize = 16;
-/// A node's estimate of catalog time lags by far less.
-const EPOCH_MARGIN_MS: u64 = 60_000;
 
 impl PendingPurge {
-    /// A restore changes the time at which a table was added, and its id.
-    fn get_start_ms(&self) -> u64 {
-        let added_at_ms =
-            if layout::has_default_location(&self.info) { self.table.added_at_ms } else { 0 };
-        added_at_ms.saturating_sub(EPOCH_MARGIN_MS)
-    }
-
     fn may_own_files(&self, id: SharedObjectId) -> bool {
-        (self.get_start_ms()..self.state.upload_floor_ms).contains(&id.get_timestamp_ms())
+        (self.get_scan_start_ms()..self.state.upload_floor_ms).contains(&id.get_timestamp_ms())
     }
 
     /// For an object with no trailer. It cannot hold a file of a table that was added after it.
@@ -44,7 +35,7 @@ impl Cleaner<'_> {
         let (context, failures) = (&self.leader.context, Mutex::new(Failures::new()));
         let owned_since_ms = context.replica.state.lock().get_ownership_start_ms().unwrap_or(0);
         let (Some(start_ms), Some(end_ms)) = (
-            purges.iter().map(|it| it.get_start_ms()).min(),
+            purges.iter().map(|it| it.get_scan_start_ms()).min(),
             purges.iter().map(|it| it.state.upload_floor_ms).max(),
         ) else {
             return Ok(Failures::new());

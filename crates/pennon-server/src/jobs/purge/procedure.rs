@@ -39,9 +39,9 @@ impl Purger {
         let catalog = &self.cluster.catalog;
         let range = VersionRange { after: None, limit: 1, is_descending: false };
         let oldest_versions = retry_step(|| catalog.list_versions(table_id, range)).await?;
-        let mut attempt_count = 1;
+        let (mut attempt_count, mut down_node_ids) = (1, BTreeSet::new());
         let first_version = loop {
-            match self.give_up_versions(table_id).await {
+            match self.give_up_versions(table_id, &mut down_node_ids).await {
                 Err(error)
                     if error.kind == ErrorKind::Conflict && attempt_count < MAX_ATTEMPT_COUNT =>
                 {
@@ -52,22 +52,25 @@ impl Purger {
         };
         // The periodic archive does the same, later.
         let _ = catalog.execute(Command::Archive).await;
-        let mut down_node_ids = self.wait_for_catalog(table_id, first_version).await?;
+        down_node_ids.extend(self.wait_for_catalog(table_id, first_version).await?);
         // Until the first round has ended, a node can still copy an old page from another.
         let request = PurgeMessage::EraseCache(table_id);
         self.send_to_nodes::<()>(&request).await?;
         down_node_ids.extend(self.send_to_nodes::<()>(&request).await?.down_node_ids);
-        down_node_ids.sort_unstable();
         let oldest_version = oldest_versions.first().map(|info| info.version);
         Ok(PurgeReport {
             first_retained_version: first_version,
             expired_versions: oldest_version.map(|version| (version, Version(first_version.0 - 1))),
-            down_node_ids,
+            down_node_ids: down_node_ids.into_iter().collect(),
         })
     }
 
     /// Commits a version that has no deleted row, and gives up the earlier ones. Returns that version.
-    async fn give_up_versions(self: &Arc<Self>, table_id: TableId) -> Result<Version> {
+    async fn give_up_versions(
+        self: &Arc<Self>,
+        table_id: TableId,
+        down_node_ids: &mut BTreeSet<NodeId>,
+    ) -> Result<Version> {
         let (catalog, tables) = (&self.cluster.catalog, &self.compactor.tables);
         retry_step(|| catalog.check_purge(table_id)).await?;
         let _permit = self.rewrite_permits.acquire().await;
@@ -79,11 +82,11 @@ impl Purger {
         retry_step(|| assign_row_ids(&self.cluster, &self.committer, table)).await?;
 
         // Whatever has read an earlier version names its files before the floor.
-        let upload_floor_ms =
-            self.drain_uploads(table_id, true).await? + EPOCH_MARGIN.as_millis() as u64;
+        let upload_floor_ms = self.drain_uploads(table_id, true, down_node_ids).await?
+            + EPOCH_MARGIN.as_millis() as u64;
         sleep(2 * EPOCH_MARGIN).await;
         // The writes in flight commit before the floor would refuse them.
-        self.drain_uploads(table_id, false).await?;
+        self.drain_uploads(table_id, false, down_node_ids).await?;
         retry_step(|| {
             catalog.execute(Command::StartPurge { table_id, start_version, upload_floor_ms })
         })
@@ -105,7 +108,7 @@ impl Purger {
         let grace_end = Instant::now() + GRACE_PERIOD;
         retry_step(|| self.export_version(table_id, first_version)).await?;
         // An earlier export may still be copying files.
-        self.drain_uploads(table_id, false).await?;
+        self.drain_uploads(table_id, false, down_node_ids).await?;
         sleep_until(grace_end).await;
         let commit =
             Command::CommitPurge { table_id, checked_version, first_version, upload_floor_ms };
@@ -123,10 +126,13 @@ impl Purger {
         self: &Arc<Self>,
         table_id: TableId,
         cancels_index_builds: bool,
+        down_node_ids: &mut BTreeSet<NodeId>,
     ) -> Result<u64> {
         let request = PurgeMessage::WaitForUploads { table_id, cancels_index_builds };
-        let times_ms = self.send_to_nodes::<u64>(&request).await?.replies;
-        Ok(times_ms.into_iter().fold(self.cluster.catalog.get_time_ms(), u64::max))
+        let nodes = self.send_to_nodes::<u64>(&request).await?;
+        // Such a node may finish an old upload after the scan, although it is back by the end.
+        down_node_ids.extend(nodes.down_node_ids);
+        Ok(nodes.replies.into_iter().fold(self.cluster.catalog.get_time_ms(), u64::max))
     }
 
     async fn export_version(&self, table_id: TableId, version: Version) -> Result<()> {
