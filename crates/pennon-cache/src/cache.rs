@@ -47,6 +47,7 @@ pub struct PageCache {
     revisions: Revisions,
     reserved_bytes: AtomicU64,
     load_count: AtomicU64,
+    directory: std::path::PathBuf,
 }
 
 impl PageCache {
@@ -59,6 +60,7 @@ impl PageCache {
             "memory_bytes {memory_bytes} exceeds {MAX_MEMORY_BYTES}"
         );
         let threads = ThreadSupervisor::default();
+        let directory = config.directory.clone();
         let disk_threads = threads.clone();
         let disk =
             tokio::task::spawn_blocking(move || DiskTier::open(&config, &disk_threads)).await;
@@ -77,6 +79,7 @@ impl PageCache {
             revisions: Revisions::default(),
             reserved_bytes: 0.into(),
             load_count: 0.into(),
+            directory,
         });
         cache.update_memory_limit();
         let weak_cache = Arc::downgrade(&cache);

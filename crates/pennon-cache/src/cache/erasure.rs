@@ -40,7 +40,7 @@ impl PageCache {
     pub async fn erase_free_space(&self) -> Result<()> {
         match &self.disk {
             Some(disk) => disk.erase_free_space().await,
-            None => Ok(()),
+            None => crate::disk::remove_unused_file(&self.directory),
         }
     }
 }

@@ -302,6 +302,16 @@ impl DiskTier {
     }
 }
 
+/// Removes the file that an earlier run with a disk tier has left, unless another cache is using it.
+pub(crate) fn remove_unused_file(directory: &std::path::Path) -> Result<()> {
+    let path = directory.join(FILE_NAME);
+    if !std::fs::File::open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
+        return Ok(());
+    }
+    std::fs::remove_file(&path)
+        .map_err(|cause| error!(Internal, "cannot remove {}: {cause}", path.display()))
+}
+
 fn count_records(location: &Location) -> u32 {
     match location {
         Location::Queued(extent) => extent.get_record_count(),

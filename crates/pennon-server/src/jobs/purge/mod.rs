@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// A poll returns after this long.
-const POLL_DURATION: Duration = Duration::from_secs(1);
+const POLL_DURATION: Duration = Duration::from_millis(500);
 /// A purge that has not been polled for this long is stopped and forgotten.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
 const MAX_PURGE_COUNT: usize = 1024;
@@ -97,7 +97,7 @@ impl Purger {
             false => self.cluster.find_primary(table_id),
         };
         let request = PurgeMessage::Poll { table_id, purge_id, key_hash };
-        self.send_request(node_id, request, 10 * POLL_DURATION).await
+        self.send_request(node_id, request, 20 * POLL_DURATION).await
     }
 
     async fn send_request<T: DeserializeOwned>(
@@ -186,7 +186,7 @@ impl Purger {
             };
             log_step("start_purge", Ok(()));
             let run_purge = async {
-                let result = catch_panic(self.purge_table(table_id)).await;
+                let result = catch_panic(self.purge_table(table_id, &purge)).await;
                 log_step("purge_table", result.as_ref().map(drop).map_err(Clone::clone));
                 let _ = purge.result.set(result);
                 std::future::pending().await

@@ -12,10 +12,10 @@ use pennon_proto::{
     catalog::{Command, VersionRange},
     service::VersionSelector,
 };
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::{
-    PurgeMessage, Purger,
+    PurgeMessage, Purger, RunningPurge,
     nodes::{POLL_INTERVAL, retry_step},
 };
 use crate::{
@@ -35,13 +35,17 @@ const MAX_SILENCE: Duration = Duration::from_secs(3);
 const LOG_ERASURE_TIMEOUT: Duration = Duration::from_secs(300);
 
 impl Purger {
-    pub(super) async fn purge_table(self: &Arc<Self>, table_id: TableId) -> Result<PurgeReport> {
+    pub(super) async fn purge_table(
+        self: &Arc<Self>,
+        table_id: TableId,
+        purge: &RunningPurge,
+    ) -> Result<PurgeReport> {
         let catalog = &self.cluster.catalog;
         let range = VersionRange { after: None, limit: 1, is_descending: false };
         let oldest_versions = retry_step(|| catalog.list_versions(table_id, range)).await?;
         let (mut attempt_count, mut down_node_ids) = (1, BTreeSet::new());
         let first_version = loop {
-            match self.give_up_versions(table_id, &mut down_node_ids).await {
+            match self.give_up_versions(table_id, purge, &mut down_node_ids).await {
                 Err(error)
                     if error.kind == ErrorKind::Conflict && attempt_count < MAX_ATTEMPT_COUNT =>
                 {
@@ -69,6 +73,7 @@ impl Purger {
     async fn give_up_versions(
         self: &Arc<Self>,
         table_id: TableId,
+        purge: &RunningPurge,
         down_node_ids: &mut BTreeSet<NodeId>,
     ) -> Result<Version> {
         let (catalog, tables) = (&self.cluster.catalog, &self.compactor.tables);
@@ -109,7 +114,11 @@ impl Purger {
         retry_step(|| self.export_version(table_id, first_version)).await?;
         // An earlier export may still be copying files.
         self.drain_uploads(table_id, false, down_node_ids).await?;
-        sleep_until(grace_end).await;
+        // The client may have moved to another node, whose report calls the later versions retained. The
+        // polls that a pause of this node has delayed arrive before the grace period ends.
+        while *purge.polled_at.lock() < grace_end.into_std() {
+            sleep(POLL_INTERVAL / 5).await;
+        }
         let commit =
             Command::CommitPurge { table_id, checked_version, first_version, upload_floor_ms };
         retry_step(|| catalog.execute(commit.clone())).await.map(|_| first_version)
