@@ -146,13 +146,17 @@ impl Purger {
 
     async fn export_version(&self, table_id: TableId, version: Version) -> Result<()> {
         self.cluster.catalog.execute(Command::Archive).await?;
-        let exported_version = match export_table_now(&self.exporter, table_id).await {
+        let result = export_table_now(&self.exporter, table_id).await;
+        // Another export may have overtaken this one, which then fails.
+        if self.cluster.catalog.get_table_status(table_id).await?.exported_version >= Some(version)
+        {
+            return Ok(());
+        }
+        match result {
+            Err(error) if error.kind != ErrorKind::AlreadyExists => Err(error),
             // Another export has written the manifest, which the next attempt records.
-            Err(error) if error.kind == ErrorKind::AlreadyExists => Version::default(),
-            result => result?,
-        };
-        ensure!(exported_version >= version, Unavailable, "version {version} is not exported");
-        Ok(())
+            _ => Err(pennon_core::error!(Unavailable, "version {version} is not exported")),
+        }
     }
 
     /// Waits until the store and the logs are erased. Returns the catalog nodes that are down.
