@@ -96,3 +96,26 @@ The store simulator shares the generator's machine and tunnel, which may be the 
 After 120 s each commit also expires one, and the leader then takes 3.3 cores and 5.5 GB. Left to try: the
 store on a machine of its own, fewer requests than the generator's two commits each, and truncating a history to a
 checkpoint instead of replaying its deltas.
+
+## The lock of the state
+
+With three voters on one idle machine the p99 was about 70 ms. Each acknowledgement took the lock of the state to read its table's placement. The applier holds that lock
+for most of the time, so the session workers slept on it, and with them the feed's polls and the next commits.
+
+| Step | Its own effect, with one voter and the generator on 8 cores of a busy VM, one run each |
+|---|---|
+| Acknowledgements read a copy of the placements. The same commit prefetches them for the feed, hashes the tables in flight, and uses helpers from 48 tables on, not 96. Their limit of 7, not 3, came after these runs | A p99 of 79 ms against 5,407. A later run gave 1,065 |
+| A helper decodes an entry during its replication, and the helpers check whether each table is settled | The applier fell from 65% to 50% of a core. The p99 was 455 ms against that 1,065 |
+
+Three voters on an idle 32-core EPYC VM, for 20 s with the archive, alternately and without link-time optimization. The host was busy during the third pair.
+
+| | 712d8dbb | Both steps |
+|---|---|---|
+| p50 (ms) | 28.9, 26.1, 58.1 | 8.0, 9.9, 13.9 |
+| p99 (ms) | 71, 67, 1,991 | 14.8, 19.5, 39.4 |
+| Leader's cores | 4.3, 4.3, 4.3 | 5.2, 5.9, 6.1 |
+
+The gain costs one or two cores, presumably for smaller entries and the helpers' wake-ups. One run of 60 s followed the third, on that busy host. Its p99 was **178 ms**, and rose from 22 to about 180 as the state grew. The sequencer
+is now the busiest thread, at 13 to 15 µs a commit with a flat profile of cache misses.
+
+I first read a third of the sequencer's time as `memmove`. That was `perf report --comm`, which adds other threads' samples of a symbol unless it also sorts by thread.

@@ -258,3 +258,38 @@ from 64 to 512.
 | | Read threads | All | 3.9, 7.4 | 2.5, 0.4 | 8,456 |
 | 45,000 | 578133bc | 30,473 | 63, 266 | 4.2, 6.0 | 5,804 |
 | | Read threads | 37,691 | 9.2, 55 | 2.6, 1.7 | 8,884 |
+
+On an idle 32-core EPYC VM, alternately with the parent 712d8dbb and without link-time optimization: `disk-tier.toml` with `data.rows=800000 data.tables=600 warmup_s=4 duration_s=7 write.rate=360`.
+In the third pair the VM waited 41 and 311 s for its host's CPUs, and in the others under 3.
+
+| | 712d8dbb | Read threads |
+|---|---|---|
+| 18,000/s: p99 (ms) | 6.1, 5.9, 9.3 | 6.2, 6.1, and **5,723 failed fetches** |
+| Its fetches a CPU-second | 5,835, 5,787, 4,460 | 6,706, 6,632, 4,326 |
+| 35,000/s: answered a second | 23,448, 20,427, 18,373 | 26,665, 30,762, 23,467 |
+| Their p50 (ms) | 40, 46, 45 | 9.0, 8.8, 9.4 |
+| Their p99 (ms) | 153, 176, 106 | 26, 39, 26 |
+| Offered fetches that failed or took over 15 ms, by second | 88 to 98% | 9 to 42% |
+| RPC threads asleep in `blk_mq_get_tag`, in 25 samples | 114, 101, 81 | 0, 0, 0 |
+| Wake-ups of RPC threads a millisecond | 47, 46, 30 | 4.0, 2.4, 1.9 |
+
+The failed run at 18,000/s had four slow seconds, presumably of the host's disk. The device's rate was not measured in these runs.
+
+A fetch that is refused for the disk does not go to the store. Lance takes 0.6 to 1.5 ms to read rows and a row takes about two requests, so 2,000 refusals a second would need several cores and 16,000 requests a second.
+
+## What stands between the disk path and four times the best peer
+
+At 6,000 fetches/s the goal allows about 167 µs a fetch on the EPYC VM, and the best runs took 223. The limit for the reads, one copy and the send is 45. The table has the shares of one profile on a busy Xeon VM,
+with read threads, no commits and 321 µs a fetch, scaled to 223:
+
+| Work | µs | Why it stays |
+|---|---|---|
+| RPC threads, whose stages are [above](#where-a-fetchs-time-goes) | 155 | A poll and its follow-ups wake a thread 0.7 times a fetch, and each runs its code from a cold cache |
+| Read barriers on the voters and the catalog client's thread | 42 | A round for every few fetches |
+| Raft's pings and heartbeats | 13 | They do not grow with the rate |
+| Eviction, maintenance and the rest | 13 | |
+
+Nearly all of it is paid for each wake-up and not for each fetch: at 18,000 fetches/s a fetch takes 150 µs with commits. Polls 6 ms apart gained 26%, which would give 3.8 times Kvrocks, and cost 4 ms at the p99.
+
+One further run of `bench peers` gave 2,563 fetches a CPU-second at a p99 of 20 ms, against Kvrocks's 1,636 at 8.4. It had a warm-up of 5 s, and its nodes were still copying shards: the threads for background work, disk writes, reads for
+peers and copies took 0.7 of 2.4 cores.

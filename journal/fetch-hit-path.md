@@ -233,7 +233,7 @@ So the goals of 0.9 times the bare server and of 1.4 times 37f4610 are missed, b
 
 Outside the RPC threads, `hubline.toml` spends 3.6 of 12.6 cores: commits 0.94, the catalog client 0.50, first touches of new cache segments 0.42, and 0.2 each in maintenance and four kinds of catalog
 thread. The commit threads' profile is flat. The only change there is that idle commit and load threads no longer wake every 100 ms, which was 0.5 wake-ups a millisecond for each kind on three nodes.
-The loss of 7% against 37f4610 is still not traced. CBOR takes about 1.5% of an RPC thread, and the Raft threads take 0.05 to 0.17 cores with few or no commits.
+CBOR takes about 1.5% of an RPC thread, and the Raft threads take 0.05 to 0.17 cores with few or no commits.
 
 ## Where the time goes, beside the peers
 
@@ -290,3 +290,35 @@ Other sizes, saturated on 8 cores with two servers, 2 s each. `perf` ran for hal
 
 On a 32-core EPYC VM, 95a8b8b2 answered 11,342 and 11,074 fetches a CPU-second in `bench peers` at 150,000 fetches/s, one at a time, with 12 processes. The bare server answered 26,265 and 24,555, and
 Valkey 18,597 and 20,178. That is 0.44 times the bare server, below the earlier 0.59. The VM waited 105 and 21 s for its host's CPUs, the first `get` run had a p99 of 864 ms, and no older commit ran beside it. **The difference is not traced.**
+
+## Against 37f4610
+
+37f4610 and 712d8dbb with read threads ran side by side on 8 cores of a busy Xeon VM, three times for each load: three nodes, 200,000 rows in 600 tables, 8,000 connections and 30,000 fetches/s. Neither had link-time
+optimization, and the new build had 256 code generation units instead of 16. The VM has no instruction counters. The cores of each kind of thread:
+
+| | 37f4610, no commits, not pipelined | New | 37f4610, 600 commits/s | New |
+|---|---|---|---|---|
+| RPC | 1.36, 1.50, 1.44 | 1.30, 1.47, 1.37 | 1.28, 1.16, 1.26 | 1.26, 1.15, 1.24 |
+| Raft | 0.03 | 0.09 | 0.07 to 0.08 | 0.12 to 0.13 |
+| Commit | | | 0.26 to 0.28 | 0.29 to 0.30 |
+| Maintenance | 0.01 | 0.01 to 0.02 | 0.04 | 0.06 |
+| Fetches a CPU-second | 18,685, 16,169, 17,075 | 18,768, 15,668, 17,401 | 14,226, 15,495, 14,226 | 13,379, 14,461, 13,349 |
+
+**The hit path is not slower**: it takes 1 to 5% less. With commits the service loses 6%. The failure detector's pings are 0.05 of those 0.14 cores at any rate, and commits and maintenance 0.02 each. Maintenance took 0.09 in one
+earlier pair, when the measurement of a table's page size hashed a fragment's identity for each of 1,024 rows. It now does so once for each fragment.
+
+That does not explain the run with 12 nodes, which an idle EPYC VM repeated: 10,460 fetches a CPU-second at a p99 of 15 ms, against 27,477 for the bare server and 20,312 for Valkey. With `hubline.toml`'s `ram_ratio`
+those 12 nodes are full. On a saturated machine both commits evicted, missed and copied over 2 GB in that set-up, and the new one evicted 1.7 times as much and forwarded 11 times as many fetches. So that figure probably
+measures a cache that has not settled. A run with more memory, beside 37f4610, would decide it.
+
+### What stands in the way
+
+| Goal | It allows | Measured | The difference |
+|---|---|---|---|
+| 0.9 times the bare server | 30.6 µs | 48.0 | The kernel and one read of the rows take 26.7. The lookup takes 4.6, the transport and decoding 9.6, barriers 2.8, and Raft and the rest 4.3. The goal leaves 3.9 for those 21.3 |
+| 1.4 times 37f4610 with commits | About 40 µs | 59.5 | The threads that fetch take 35.6, of which the kernel and the copy take 21.5. Commits, the catalog and maintenance take 23.9. The goal needs half of all 38 that are not the kernel's or the copy's, and no user function but `memmove` takes over 1.4% of the commit threads |
+| 1.4 times its capacity, and 200,000/s beside six busy threads | | Not reached | The same CPU time: the service and the generator fill the machine |
+| A p99 of 1.5 ms for `latest` at 5,000/s | | 1.5 to 2.8 | The pinned p99 is 0.9 to 1.6, and a barrier adds a round trip that wakes two voters and the sender |
+
+The measured figures are those of [the table above](#where-the-time-goes-beside-the-peers). The designs that were built for these goals are the copy with prefetches, lookups batched across fetches, and the [executor](connection-executor.md).
+The copy cannot overlap the previous reply's send: a core has too few loads in flight for that.

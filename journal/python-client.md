@@ -112,3 +112,22 @@ outside Tokio might save a quarter, but would repeat the client's routing, hedgi
 
 An HTTP `take` by name cost the service 564 µs against 55 on the binary transport, with a read barrier on two further threads. One of the latest version passed two barriers in sequence, and now passes one, which was not timed.
 The benchmark now sends `table_id`, so its pinned `take` passes none.
+
+## The limits of one thread and of HTTP
+
+Microseconds of the process's CPU time for 10 rows of 4 KB, as medians of nine alternating rounds, in three runs on 8 cores of a busy VM:
+
+| Client | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| redis-py | 108 | 128 | 154 |
+| `take` | 91 | 82 | 121 |
+| A bare `send` and `recv_into` of the same bytes | 33 | 42 | 42 |
+| That, and `Table.from_batches` of a batch that exists | 39 | 45 | 48 |
+| HTTP `take` with `http.client` | 283 | 263 | 298 |
+| The same request on a bare socket, with its Arrow stream read by pyarrow | 92 | 105 | 140 |
+| The same, unread | 35 | 42 | 44 |
+
+Twice redis-py allows 54 to 77 µs. That leaves 15 to 29 for the call, routing, decoding and pyarrow's import, which take 37 to 73. Of a `take`'s samples, the kernel has 44%, the native module 24%, Python 14%, libc 10% and
+pyarrow 6%. Tokio is 6 of those 24 and the transport 2, so a blocking socket outside Tokio would save about a tenth, and not the quarter estimated above.
+
+Two thirds to a half of an HTTP `take` is `http.client`, and most of the rest is pyarrow's stream reader. With a free HTTP library it would cost what redis-py does. No change of the server can reach the goal there.
