@@ -55,14 +55,15 @@ The voters took 816 MiB, probably for the two minutes of deltas that they keep.
 ## Late merges
 
 The test of range merges once waited 90 s in vain, on nodes of 256 MiB with full disks. Seven runs of the earlier build did not repeat that, with disks of 64 to 96 MiB and load averages of up to 200.
-So both causes were read from the code, and the refusals were seen in one of those runs.
+The likeliest cause is [the test's own](test-reviews.md#late-range-merges). Two others were read from the code, and merges were refused memory in one of those runs.
 
 | Cause | Change |
 |---|---|
 | A merge is cold if one sampled extent of a source is not cached, as after the eviction of a second copy. A cold merge of under 32 sources waited ten minutes unless deleted rows forced it, and a range merge has a few sources | Range merges and due cuts take their turn in the queue of cold merges at once |
 | A merge joined up to 2^20 rows at 96 B each on any node. It reserved at most a third of a pool of 15 MB, and the rest took the cache to its floor of 6 MB | The row limit follows the pool. A merge is also due at half of that limit |
 
-A base that a client appended with a million rows still merges whole, and its excess is not reserved.
+A base that a client appended with a million rows still merges whole, and its excess is not reserved. Neither change showed a gain under bulk upserts: in one simultaneous pair
+on a saturated machine, the new build had made 49% of its edits after 2 minutes and the old one 42%, and the primary peaked at 288 and 287 MiB, of which 174 were unexplained.
 
 ## Bulk upserts on small nodes
 

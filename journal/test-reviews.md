@@ -229,7 +229,11 @@ before the first fault. It passed 120 of 120 runs, 12 at a time. Two new tests r
 
 `test_range_merges_keep_pins_and_lineage_through_the_loss_of_a_node[1000003]` failed once at 9b52a25b, on a saturated machine: its bases had not merged after 90 s. Seven further runs passed.
 In the four that were measured, the wait took up to 33 s, every run evicted pages, and three had failed merges beside refused reservations of memory. The failed run's logs were not kept.
-A late merge was an expected failure for a time. The test is strict again, after [two fixes](range-merges.md#late-merges).
+A late merge was an expected failure for a time. It fails the test again, after [two fixes](range-merges.md#late-merges).
+
+The test then timed out once more, and was itself wrong. Its 100 edits change 38% of the rows, and the tree of ranges may hold back up to 44% of a range's, so the merges that it awaited were not always due.
+In two of four traced runs 7 of 16 bases were left, where 8 fail, and in one of them no merge was running. It now makes up to 40 more edits until most bases have merged, which stays below the share of deleted rows that forces a rewrite.
+**That changes a fault test's workload**, and nobody else has reviewed it.
 
 ## The upgrade cases and the manual's examples
 

@@ -17,6 +17,10 @@ APPEND_ROW_COUNT = 100_000
 ROW_COUNT = 16 * APPEND_ROW_COUNT
 EDIT_ROW_COUNT = 8000
 DELETED = -1
+MIN_STEP_COUNT = 100
+# Up to 44% of a range's rows can be edited before its first cut. These steps edit 50%, and a base
+# would be rewritten for its deleted rows alone at 60%.
+MAX_STEP_COUNT = 140
 
 
 def make_rows(row_ids, value, key_step):
@@ -52,10 +56,15 @@ def test_range_merges_keep_pins_and_lineage_through_the_loss_of_a_node(tmp_path,
             fragments = remote_table.open_lance().get_fragments()
             return {it.fragment_id for it in fragments if it.physical_rows > APPEND_ROW_COUNT // 2}
 
+        def have_most_merged(base_ids):
+            return len(base_ids & list_large_fragment_ids()) < len(base_ids) / 2
+
         # The second round merges fragments whose lineage is only in their files.
-        for first_step in [1, 101]:
+        for first_step in [1, 201]:
             base_ids = list_large_fragment_ids()
-            for step in range(first_step, first_step + 100):
+            for step in range(first_step, first_step + MAX_STEP_COUNT):
+                if step >= first_step + MIN_STEP_COUNT and have_most_merged(base_ids):
+                    break
                 edited_ids = random.choice(np.flatnonzero(values != DELETED), EDIT_ROW_COUNT, False)
                 if step % 25 == 0:
                     pins.append((table.snapshot(), values.copy()))
@@ -74,7 +83,7 @@ def test_range_merges_keep_pins_and_lineage_through_the_loss_of_a_node(tmp_path,
                 if step % 10 == 0:
                     check_snapshot(table.snapshot(), values, random, key_step)
             wait_until(
-                lambda ids=base_ids: len(ids & list_large_fragment_ids()) < len(ids) / 2,
+                lambda ids=base_ids: have_most_merged(ids),
                 "most bases have merged with their overlays",
             )
 
