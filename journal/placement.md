@@ -95,7 +95,7 @@ On separate machines, reading 2,400 tables one after another moved 200 GB. The s
 | Count it once its replies exceed the table's bytes | Exact, but the load reports have no bytes |
 | Count it after one fetch for every 5 rows, or after 1 s for every 16 MB and at most 30 s | Chosen. A table of a million rows at 50,000 fetches a second gets its copies 3 s later than before |
 
-In another run, nodes copied up to 4.7 GB after a clean restart of 5 s. A starting node reports no live bytes, so it seemed to have more room than the others. Its capacity is now kept until it is warm.
+In another run, nodes copied up to 4.7 GB after a clean restart of 5 s. A starting node reports no live bytes, so it seemed to have more room than the others. Its capacity is now kept until it is warm. The first form also froze that of a warm node with an empty cache, which `new_tables_delay_readiness` found.
 And no shard moves for balance while over 0.5% of the bytes are warming their second copy. Any warming at all would let a stream of new tables stop the balancing for ever.
 Unit tests cover the surge and the pause of moves. **None of the three changes is measured at that size.**
 

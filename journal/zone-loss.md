@@ -81,6 +81,7 @@ The second build also has [the pacer's new signal](refills.md#a-noisy-link) and 
 | MB copied in the 7 s in which the lost copies were replaced | 478, 443, 443 | 929, 1,130, 1,202 |
 | The median second's p99 then, in ms. It is 27 to 30 without copies | 36, 36, 33 | **48, 39, 49** |
 
+A fourth run of the second build is left out: from second 30, before any copy, all 32 cores of the machine were busy. It refused 2,531 fetches, and had 28 such seconds.
 With 15 s between the return and the kill, 578133bc failed 244 fetches in one run, and none in one with narrow rows, whose hedges had ended 1 s before the kill.
 The leader did not give way at the return in any run, so its change on separate machines is not explained.
 

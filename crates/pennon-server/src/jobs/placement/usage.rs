@@ -180,8 +180,8 @@ impl UsageMeter {
         placer.cluster.catalog.report_load(LoadReport {
             capacity_bytes,
             // A starting node has not listed its tables yet. The planner would take their pages on its
-            // disk for an overhead, and drop second copies to make room.
-            live_bytes: if *placer.is_warm.borrow() { live_bytes } else { 0 },
+            // disk for an overhead, and drop second copies to make room. So 0 means "not measured".
+            live_bytes: if *placer.is_warm.borrow() { live_bytes.max(1) } else { 0 },
             has_disk_tier: placer.pages.cache.get_statistics().disk_capacity_bytes > 0,
             tables: self.table_loads.clone(),
             warmed_shards,
