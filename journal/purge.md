@@ -32,6 +32,8 @@ The first build passed its own test of the store, and a model with an independen
 | Keys stayed in all logs after a forced admission of a voter that had missed the purge | The import of a purged table now erases the log again |
 | Text stayed on a cache disk after a crash | A saved region table named pages that the row had taken since, under another table's key. The first erasure of a process now checks every recovered extent. Checking only first pages would be 256 times cheaper, and misses batches that finish out of order |
 | Two purges failed with 412 | They exported one version. That is now repeated |
+| A run that its caller had left gave up versions after the call had returned from another node | A run now commits only after a poll that follows the choice of its version by 2 s |
+| A node with its disk tier turned off kept its old file | The erasure removes it. The first fix removed any `pages` in the working directory of a node with no `data_dir` |
 | A paused node uploaded the row after the purge | **Not fixed.** Its request cannot be told from a new write. The node is reported, and a repeat erases the upload |
 
 ## What stands in the way

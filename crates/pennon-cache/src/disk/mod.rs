@@ -305,7 +305,13 @@ impl DiskTier {
 /// Removes the file that an earlier run with a disk tier has left, unless another cache is using it.
 pub(crate) fn remove_unused_file(directory: &std::path::Path) -> Result<()> {
     let path = directory.join(FILE_NAME);
-    if !std::fs::File::open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
+    let has_whole_regions = |it: std::fs::Metadata| {
+        it.is_file() && it.len() > 0 && it.len().is_multiple_of(MIN_REGION_BYTES)
+    };
+    // A node without a directory must not touch its working directory.
+    let is_cache_file =
+        !directory.as_os_str().is_empty() && path.metadata().is_ok_and(has_whole_regions);
+    if !is_cache_file || !std::fs::File::open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
         return Ok(());
     }
     std::fs::remove_file(&path)
