@@ -36,3 +36,5 @@ In the same run an append took 0.44 s while the cache node's RPC threads receive
 
 Only parts that other entries can pass would end the wait. They were not built: they need a new record, staged parts in snapshots, their removal after a
 rejection or a failover, and a sync for each part, which on slow disks would outlast the request's timeout.
+
+Sorted 64-bit hashes in place of the keys would take about 19 MB, by calculation. That was not built either: it only divides the wait, and the key index of a cache node needs an upsert's real keys.
