@@ -77,6 +77,16 @@ On the sharded table, `1e19ebe2` had a p99 of 58 ms and 1.80 ms of CPU time. The
 
 `hubline.toml` at 1/16 of its rates, with 150,000 rows, passed beside searches that took 4.9 of the 8 cores: a fetch p99 of 10.7 ms, and two late seconds. It has not run at half its rate.
 
+## 150,000 rows on 8 idle cores
+
+One run each, of 2,000 searches a second for 10 or 15 s beside 200 commits a second. The cores also ran the clients and the indexer.
+
+| Memory of a node | p50, p99 in ms | CPU ms of the cache nodes | Notes |
+|---|---|---|---|
+| 3.2 GiB, one shard | 1.7, 5.7 | 0.89 | One search at a time took 0.37 and 0.35 of pylance's CPU time at 5 and 20 probes, which **misses** a third |
+| 1,700 MiB, sharded | 2.9, 18.9 | 1.48 | Two fetches from other shards for each search |
+| 1,300 MiB, sharded | 30,000, 30,060 | 2.57 | A collapse: 3.7 million refusals, which the clients repeated until their timeout. `578133bc` had as many, and a p50 of 12 s. Its trigger was not traced |
+
 ## The agent loop for 10 minutes
 
 `agent_loop.py` on 200,000 rows beside 200 upserts a second, with the indexer killed every 10 to 70 s. Both forms ran at once on 24 cores with a load of 110 to 190, where threads of niceness 10 starve. No search failed or missed its own write.
