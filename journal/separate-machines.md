@@ -117,3 +117,4 @@ Next: let a returned node serve its old rows while it copies only those that it 
 ## Full rows after the fixes
 
 7. With the fixes above, what do the five faults cost on 100 GB of full rows at 60% of the capacity, and which causes remain?
+8. Do the fixes of a zone's return end its failures, with 3 billion rows and with full rows?
