@@ -48,7 +48,7 @@ A fragment whose rewrite outlasts the conflict window of a busy table cannot be 
 
 | Item | Evidence |
 |---|---|
-| 1. The programs pass | `erase`, `default_table_never_compacts` (2 fragments after 2,000 commits), `register_old_history`, `old_fixtures`, `partial_updates_serialize`, `inferred_null_column` and `json_column_refuses_dict` each passed once on `pennon dev` with disk tiers, unchanged. `failed_create` is covered by `test_failed_create_or_overwrite_changes_nothing` |
+| 1. The programs pass | `erase`, `default_table_never_compacts` (2 fragments after 2,000 commits), `register_old_history`, `old_fixtures`, `partial_updates_serialize`, `inferred_null_column` and `json_column_refuses_dict` each passed twice on `pennon dev` with disk tiers, unchanged. `failed_create` is covered by `test_failed_create_or_overwrite_changes_nothing` |
 | 2. Registration of 10 million rows | Not measured again. docs/performance.md: 0.97 s, or 3.5 s with the check of a key, and 33 to 75 fragments for 600 s |
 | 3. Purge | `tests/test_purge.py` searches the bucket, each node's directory and its log file, also after a SIGKILL of the client, the primary and the leader in mid-purge |
 | 4. Hot edits | Not measured again. docs/performance.md: 2,321 to 2,454 commits/s with one key a commit, and 1,083 to 1,499 with ten, which misses. `test_200_incrementers_count_once_while_nodes_and_leaders_are_killed` covers the counter |

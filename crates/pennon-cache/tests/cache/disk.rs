@@ -510,3 +510,13 @@ async fn overloaded_disk_reads_no_optional_extent() {
     assert!(cache.get_extent_unless_overloaded(disk_key).await.is_none());
     assert!(cache.get_extent_unless_overloaded(ram_key).await.is_some());
 }
+
+#[tokio::test]
+async fn erasure_without_a_disk_tier_removes_the_file_of_an_earlier_run() {
+    let directory = tempfile::tempdir().unwrap();
+    insert_extents(&*open_cache(&build_config(directory.path(), 32 * MIB)).await, 0..1, Normal)
+        .await;
+    let cache = open_cache(&build_config(directory.path(), 0)).await;
+    cache.erase_free_space().await.unwrap();
+    assert!(!directory.path().join("pages").exists());
+}
