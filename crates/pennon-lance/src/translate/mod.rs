@@ -59,7 +59,9 @@ use crate::{
         DECODED_MANIFEST_FACTOR, build_state_message, estimate_translation_memory_bytes,
         needs_fragment_guard,
     },
-    old_lance_indexes::{check_moved_coverage, check_old_writer, cover_unused_fragment_ids},
+    old_lance_indexes::{
+        check_moved_coverage, check_old_rollback, check_old_writer, cover_unused_fragment_ids,
+    },
     stable_row_ids::{assign_row_ids, keep_row_addresses},
 };
 
@@ -324,6 +326,8 @@ pub async fn translate_manifest(
         check_old_writer(parent, &state, writer_version)?;
         if permissions.is_edit() {
             check_moved_coverage(parent, &state, writer_version)?;
+        } else if matches!(permissions.base, Base::Rollback(_)) {
+            check_old_rollback(&state, writer_version)?;
         }
     }
     let (parent_version, transaction) = (parent.version, manifest.transaction);
