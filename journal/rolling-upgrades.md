@@ -40,4 +40,5 @@ shared 8 cores of a machine that was compiling on its other 24. One run each. Ne
 | The disk of the builds | 11.8 | 212 | 7, with up to 31% late |
 | tmpfs | 3.8 | 32 | 2, with 1% and 2% late |
 
-The target is none. The cause was not traced: a starting node competes for the same cores, and the difference between the runs points to the shared disk. It needs a run on an idle machine.
+The target is none, and the benchmark now fails at one. [The traces](planned-stops.md) did not tie the late fetches to the restarts. A run at `fcecf117`, with the same binary for both releases and a test suite on the same cores,
+had 86, some of them before the first restart, and its load generator waited for a core ten times as long as in the traced run. It needs a run on an idle machine.
