@@ -25,7 +25,8 @@ index types on local files, which the same release, 14.0.3 and 15 then read. Lan
 
 A model testing this fix found a fourth state. A compaction by Lance 13 or 10 moved the coverage of a newer segment of row addresses, whose rows every reader then missed.
 Lance 10 ignores the writer flag that should stop it. An edit by an old release is now refused if a segment gains more rows than it can have (`old_lance_compaction_breaks_newer_btree`).
-After its own `restore()`, a session of Lance 10 also used such a segment, and read its addresses as row ids. That rollback is refused below Lance 12 (`old_lance_rollback_loads_newer_index`).
+After its own `restore()`, a session of Lance 10 also used such a segment, and read its addresses as row ids. The first fix checked the `writer_version`, which a rollback copies from its target.
+The field that locates the transaction shows Lance 13 and older, so their rollbacks are all refused there (`old_lance_rollback_loads_newer_index`).
 
 A table that Lance 14 creates or overwrites through the namespace still gets the opt-out, and so none of these limits.
 

@@ -21,8 +21,6 @@ const SCALAR_FILTER_VERSION: u64 = 15;
 const VECTOR_FILTER_VERSION: u64 = 13;
 /// The oldest major version of Lance that drops the stale entries of a segment that it extends.
 const MERGE_FILTER_VERSION: u64 = 13;
-/// The oldest major version of Lance that ignores unknown index versions after its own rollback.
-const ROLLBACK_FILTER_VERSION: u64 = 12;
 
 /// The segments of each index that stores stable row ids, by its name.
 fn group_segments(state: &TableState) -> BTreeMap<&str, Vec<&Index>> {
@@ -162,15 +160,14 @@ pub(crate) fn check_moved_coverage(
     Ok(())
 }
 
-/// Refuses a rollback to `state` by Lance 11 or older, whose session would then use the segments of newer
+/// Refuses a rollback to `state` by Lance 13 or older. A session of Lance 10 would then use the segments of newer
 /// index versions, which it ignores when it opens a table, and read their addresses as row ids.
-pub(crate) fn check_old_rollback(state: &TableState, writer_version: u64) -> Result<()> {
+pub(crate) fn check_old_rollback(state: &TableState) -> Result<()> {
     ensure!(
-        writer_version >= ROLLBACK_FILTER_VERSION
-            || !state.definition.has_stable_row_ids
+        !state.definition.has_stable_row_ids
             || state.indices.iter().all(|index| !index.stores_row_addresses),
         Unsupported,
-        "Lance {writer_version} would misread an index of row addresses after this restore, because the table has stable row ids. The commit has not landed. Use Lance 15 or later"
+        "Lance 13 and older may misread an index of row addresses after this restore, because the table has stable row ids. The commit has not landed. Use Lance 15 or later"
     );
     Ok(())
 }

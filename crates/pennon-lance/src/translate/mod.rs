@@ -326,9 +326,13 @@ pub async fn translate_manifest(
         check_old_writer(parent, &state, writer_version)?;
         if permissions.is_edit() {
             check_moved_coverage(parent, &state, writer_version)?;
-        } else if matches!(permissions.base, Base::Rollback(_)) {
-            check_old_rollback(&state, writer_version)?;
         }
+    }
+    // A rollback keeps the `writer_version` of its target, but only Lance 13 and older set this field.
+    if matches!(permissions.base, Base::Rollback(_))
+        && manifest.message.transaction_section_deprecated.is_some()
+    {
+        check_old_rollback(&state)?;
     }
     let (parent_version, transaction) = (parent.version, manifest.transaction);
     Ok(TranslatedCommit {
