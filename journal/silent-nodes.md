@@ -63,6 +63,9 @@ Each late request starts pings, 10 ms apart, and on a full link every request is
 But some of that node's pings are prompt, and on a full link none is. So after two late pings in a row, a slow node's next one waits for four times their round trip, up to 400 ms.
 At a round trip of 40 ms that is 5 pings a second in place of 20. A further stall of such a node is found later by that interval. It has not run with 300 writers on one machine.
 
+**Its effect on `slow_cache` is not known.** On a busy machine at 12,000 fetches/s, alternating runs had 13 and 10 degraded seconds with it, and 1 and 8 at 578133bc. Only the run with 1 was valid:
+the generator's p99 start delay was 11 to 252 ms in the others. With 20 ms of delay or 2% loss in one zone, one run each of `benchmarks/impaired_zone.py` had no degraded second.
+
 ## Whole workloads
 
 One run each on the idle machine, on `d53cd7a3`, which also has the catalog's changes. No fetch failed.
