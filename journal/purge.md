@@ -44,7 +44,7 @@ the tables of its objects in a summary for each minute, with a scan only of the 
 
 A fragment whose rewrite outlasts the conflict window of a busy table cannot be purged, as it cannot be compacted.
 
-## Issue 42, done when
+## Acceptance checks
 
 | Item | Evidence |
 |---|---|

@@ -217,7 +217,7 @@ and 521, and would now miss. A strict form would also require that the table is 
 
 The check now has that strict form. A table may wait only if no serving voter can archive, and its declaration was sent before the leader's election, or an archive object was reserved
 between that and its first version. Only two errors of its transactions are accepted: the refusal, and the expiry of an id that waited. Seeds 440 to 639 pass. A form without the second condition
-failed seed 553, whose first leader lost the store during such an archive. The old bug was not planted again, and nobody else has reviewed this form.
+failed seed 553, whose first leader lost the store during such an archive. The old bug was not planted again.
 
 ## A voter's restart before the others have a lease
 
@@ -233,11 +233,11 @@ A late merge was an expected failure for a time. It fails the test again, after 
 
 The test then timed out once more, and was itself wrong. Its 100 edits change 38% of the rows, and the tree of ranges may hold back up to 44% of a range's, so the merges that it awaited were not always due.
 In two of four traced runs 7 of 16 bases were left, where 8 fail, and in one of them no merge was running. It now makes up to 40 more edits until most bases have merged, which stays below the share of deleted rows that forces a rewrite.
-**That changes a fault test's workload**, and nobody else has reviewed it.
+**That changes a fault test's workload.**
 
 ## The upgrade cases and the manual's examples
 
-The model that made these changes wrote this section, and no other has reviewed them.
+The model that made these changes wrote this section. The next has another's review.
 
 | Test | Change |
 |---|---|
@@ -246,3 +246,32 @@ The model that made these changes wrote this section, and no other has reviewed 
 | `voter_omits_cause_of_refused_handshake` | Stricter: the voter's own log must name both versions, where any line with "version" passed. Its peers are recorded |
 | `clients_doc_example_fails` | Replaced by `test_examples_of_page_run[clients]`, with 600 rows too. Its vectors have 2 dimensions, not 16, and its cluster has two nodes |
 | `run_command` | One function for three. Its callers now give every cache node's URL |
+
+## Since 578133bc
+
+A model that wrote none of these changes read every change to an existing test, unit tests included. It ran none of them. No workload file has changed.
+
+| Change | Verdict |
+|---|---|
+| `test_range_merges.py`: up to 40 more edits in a round | Stricter: a late merge fails again, and lineage reads are always required. **Easier** than its first form, since the further edits also give a slow merge more time and more reason to start. Every read is still compared |
+| `test_consecutive_keys_take_no_memory_and_no_page` | The same assertions. Narrower: its `add_columns` no longer runs beside compaction, whose conflict is documented |
+| `test_bulk_commits_leave_memory_early_and_stay_readable` | As strict. It reads the versions that the writes returned, since a compaction may take a number |
+| `force_admit_hides_archive_after_upgrade` | The same assertions, and CI no longer skips it. Narrower: one recorded interruption |
+| `repeated_restore_revives_removed_tables` | CI no longer skips it. **Weaker** there: the second recording replaces the disks, so a refusal that damaged them for 16d2364 would pass |
+| `voter_omits_cause_of_refused_handshake` | Stricter on the message, and CI no longer skips it. Its peers repeat one recorded refusal |
+| `registered_row_id_names_two_rows` | **Weaker** alone: its delete names a version, which that table now requires. `old_address_deletes_other_row` covers the delete without one |
+| `registered_table_exposes_old_lance_index_bugs` | Stricter: no longer an expected failure, with the same body |
+| `clients_doc_example_fails` | Removed. `test_manual.py` runs that example with smaller vectors, and those of the other pages |
+| `only_sustained_delay_limits_the_queue` | It follows the documented limit of 7 ms, as tightly, and adds that the limit holds. **Weaker** on recovery: the limit must be lifted in 400 ms, not 60 |
+| `fast_reads_of_an_idle_ring_do_not_lift_the_limit` | The same assertion. Narrower: the test itself says that the device is full |
+| `leader_that_restarted_without_the_store_commits_and_admits_cache_nodes` | Stricter: no sleeps. Narrower than its first form: it archives first, so its table avoids the wait of a second version, which is a known issue |
+| `link-partitions` | Stricter on which tables may wait, though not as strict as before any exemption. A table without an acknowledged declaration counts as older than the leader |
+| `bare_server_take_and_unpipelined_reads_return_the_generated_rows` | As strict, with scattered keys in place of consecutive ones |
+| `upgrade_benchmark.py`; the tests of `state/parallel.rs` and `range_tests.rs` | Stricter |
+| `released.json` | Additions, and renames within the unreleased format 6. No stored type lost a member |
+| `run_command`, the renamed cases, the bench's checker and all other edits | As strict: new names, arguments or fields |
+
+That model also read the promotion of extents, the read threads, the acknowledgement and the renewal beside the catalog's state lock, the archive read for a leader
+without the store, the closing of silent connections, and the catalog's part of a purge. It found no lost data and no wrong answer within one build.
+`renewed_tables` is an optional field within protocol 11, so a leader built before f24fe181 ignores it, and a later cache node's `latest` would be stale. That breaks the rule for [new fields](../docs/formats.md), but no release has such a leader.
+No test races a promotion with an edit, an eviction or a purge.

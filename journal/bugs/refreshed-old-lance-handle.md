@@ -15,7 +15,7 @@ now refused only if one of its fragments has lost rows since its read version.
 Not built: one record for each table, with which any handle's `versions()` would fail the prepared edits of the others.
 
 **Tests:** The case `refreshed_old_lance_handle_reverts_edit`, and
-`data_replacement_after_abridged_listing_is_refused_only_if_its_fragment_lost_rows`.
+`data_replacement_after_truncated_listing_is_refused_only_if_its_fragment_lost_rows`.
 
 **Cost:** The issued `user_agent` replaces the client's own. The first Lance 14 edit of columns or whole fragments by a
 handle that outlived a restart may run twice. Without that header, so may the first after each refresh.

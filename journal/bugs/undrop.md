@@ -14,7 +14,7 @@ Closing every handle with `Unavailable` was rejected: a REST read must follow it
 Once the last drop of a name had expired, an undrop silently returned an earlier table
 (`undrop_after_expiry_returns_older_table`). A plain refusal was built and taken out again: it made that table
 unrecoverable within its own retention. Now the refusal gives the table's id, and an undrop accepts an id
-(`test_earlier_table_is_undropped_only_by_id_once_the_last_one_is_purged`). A purge marks the earlier drops of its name.
+(`test_earlier_table_is_undropped_only_by_id_once_the_last_one_is_deleted`). A purge marks the earlier drops of its name.
 A drop with retention 0 marks none: it is the documented purge, and `test_dropped_table_is_kept_for_its_retention`
 expects the earlier table after it.
 
