@@ -85,6 +85,7 @@ pub use read::{
 };
 pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
 pub use stable_row_ids::build_row_id_commit;
+pub use transaction::is_rollback;
 pub use translate::{
     BuiltSegment, HistoryTranslator, IndexCorrection, RowIdReuse, RowTransaction, TableSource,
     TranslatedCommit, build_registered_transaction_id, check_data_replacement,

@@ -18,6 +18,19 @@ const TRANSACTION_OVERWRITE_TAG: u32 = 102;
 const OVERWRITE_SCHEMA_TAG: u32 = 2;
 const OVERWRITE_SCHEMA_METADATA_TAG: u32 = 3;
 
+/// Lance's `Transaction` message without its other fields, which can be large.
+#[derive(Message)]
+struct RollbackField {
+    #[prost(message, optional, tag = "106")]
+    restore: Option<transaction::Restore>,
+}
+
+/// Whether `delta` is Lance's `Restore` operation.
+pub fn is_rollback(delta: &Delta) -> bool {
+    let Operation::Lance { transaction, .. } = &delta.operation else { return false };
+    RollbackField::decode(&transaction[..]).is_ok_and(|field| field.restore.is_some())
+}
+
 /// The `Transaction` message of `delta`, which produced `state`. `fragments` are the messages of
 /// the fragments of `state`, sorted by id.
 pub(crate) fn generate_transaction(

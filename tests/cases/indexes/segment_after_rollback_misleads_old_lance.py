@@ -1,7 +1,6 @@
-# expected-failure: race
 """Rows are edited, and a rollback undoes that while the indexer builds a full-text segment of them. The
-segment still lands, with entries for the undone values of live rows. Lance 15 masks those, and Lance 14
-returns the rows as matches.
+segment must not land: it has entries for the undone values of live rows, which Lance 14 would return as
+matches.
 
 A refusal to open the version is right. With --control each rollback follows the segment's commit.
 """

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use pennon_core::{
     CoverageTracker, Delta, IndexSummary, Result, TableId, TableState, Version, error,
 };
-use pennon_lance::{may_have_indexes, summarize_indexes};
+use pennon_lance::{is_rollback, may_have_indexes, summarize_indexes};
 use pennon_proto::indexing::{BUILD_EXPIRY_S, IndexBuildId};
 use tokio::time::Instant;
 
@@ -123,7 +123,11 @@ impl IndexQueue {
         let (head, has_definition) = (table.get_head(), delta.change.definition.is_some());
         for build in state.iter_builds(table_id) {
             let mut progress = build.progress.lock();
-            progress.tracker.apply_delta(delta);
+            // A segment would keep the undone values under live row ids, and Lance 14 would match them.
+            // A tracker that misses a delta refuses the build's commit.
+            if !is_rollback(delta) {
+                progress.tracker.apply_delta(delta);
+            }
             progress.head = head.clone();
         }
         if head.indices.is_empty() && !(has_definition && may_have_indexes(&head)) {
