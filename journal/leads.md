@@ -119,3 +119,6 @@ Of the 29 runs of six similar lines that were added from 1e19ebe2 to b5edf9dc, n
 - The leader gave way at a zone's return on separate machines, and in no run in network namespaces.
 - The node of a shard admits every request of another shard's node, however slow its disk is. Those then wait for 1 s and load whole extents from the store.
 - 3 billion rows ran only from RAM, and only with consecutive keys.
+- In [one cut of a zone](separate-machines.md#full-rows-after-the-fixes), three survivors lacked rows of the hottest large tables for up to a minute.
+- With no fault, 15 nodes wrote 210 to 710 MB/s to their disks, far more than the commits need. The copies were not classified.
+- `renewed_tables` was added within protocol 11, which no release has. A cache node must not follow a leader of a development build before f24fe181: its `latest` would be stale.

@@ -117,4 +117,44 @@ Next: let a returned node serve its old rows while it copies only those that it 
 ## Full rows after the fixes
 
 7. With the fixes above, what do the five faults cost on 100 GB of full rows at 60% of the capacity, and which causes remain?
+
+578133bc, on 15 unselected cache machines whose bare server had a p99 of 38 ms. They answered 41,900 of 45,000 fetches/s, and the run offered 20,000.
+
+| Period | Seconds over 75 ms | Failed fetches |
+|---|---|---|
+| No fault | 21 of 40 | 250 |
+| The leader's zone is cut off | 60 of 60 | 90,109 |
+| It returns | 45 of 45 | 88,418 |
+| Another zone is killed | 60 of 60 | 79,516 |
+| It returns | 36 of 45 | 183 |
+| 2% packet loss | 33 of 60 | 0 |
+| Power loss | 28 of 75 | 254,206 |
+| Restarts in turn | 43 of 170 | 338 |
+
+| Finding | Change |
+|---|---|
+| Two machines had disks of 80 to 150 MB/s with reads of 9 to 31 ms. They refused 1,000 to 3,000 fetches a second while they held the only copy | None can serve those. A retry that another copy answers no longer uses the client's budget |
+| Those disks also served large reads. I took them for copies. They were whole extents, loaded for sharded fetches whose peer was slow | An overloaded disk serves no such extent, and the asker reads the store |
+| The failures went on after the return | Connections that had carried a call into the cut stayed silent for up to 50 s. They are now closed: see [zone-loss.md](zone-loss.md) |
+| A node that restarted for 5 s copied 4.7 GB, as the planner moved shards while it warmed | No move for balance while second copies warm |
+
 8. Do the fixes of a zone's return end its failures, with 3 billion rows and with full rows?
+
+Yes, in one run each at 1c182d60, which [the manual](../docs/performance-cluster.md) has. With 3 billion rows the return failed 0 fetches in place of 101,376, and the second zone 183 in place of 187,382. With
+full rows no zone's fault failed a fetch. But that set of machines had no slow disk, so the two runs of full rows do not compare the builds.
+
+**The cut itself failed 143,753 fetches with 3 billion rows**, where earlier builds had failed 1 to 8,833. Three survivors missed 2,000 to 20,000 fetches a second for up to a minute. I suspected that the planner's
+new rules had left shards with one copy, and ran the cut again on the same machines, 94 s after the traffic began. `status` counted no uncached table at the start of that run, and it failed 13 fetches. The first
+run differed in two ways: the traffic had paused for an audit, and `--reuse-tables` had undone the previous commits. Neither was ruled out, nor were the planner's changes.
+
+### Where the time goes at 1c182d60
+
+Shares are of the median cache node's 8 cores, with no fault. The limit is the bare server on the same machines. The workers' finishing times were not recorded for the loads.
+
+| Phase | Took, or typical and slowest 1% | Limit | Computing | Sending | On disk | Waiting, and for what | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Load of 3 billion rows | 90 s | 32 s, as above | | | | | |
+| Fetch of 16-byte rows, 200,000/s | 9.4 and 61 ms over a run with a cut | 4.5 and 34 to 58 ms | 13%, of which 5% is the RPC threads | 20% | No reads | 0.025 ms in the node. The barrier takes a mean of 7.6 ms for the half at `latest` | Slower machines: the median one lost 1.1 cores to its host, and the worst 3.4. Fills and copies wrote 710 MB/s |
+| Fetch of full rows, 20,000/s | 6.7 and 41 ms | 2.5 and 37 ms | 7% | 12% | 7,900 reads/s, busy 18% | For each of a fetch's 1.6 requests: disk 1.1 ms, barrier 2.5 ms at `latest`, 0.04 ms else | The same: the worst lost 3.4 cores. Fills and copies wrote 210 MB/s, where commits need 14 |
+
+The p99 is within twice the limit, and the median about two to three times. What stands in the way of 15 ms is still the machines' own tail. Pennon's own share is the barrier, and the planner's continual copies.
