@@ -275,3 +275,8 @@ That model also read the promotion of extents, the read threads, the acknowledge
 without the store, the closing of silent connections, and the catalog's part of a purge. It found no lost data and no wrong answer within one build.
 `renewed_tables` is an optional field within protocol 11, so a leader built before f24fe181 ignores it, and a later cache node's `latest` would be stale. That breaks the rule for [new fields](../docs/formats.md), but no release has such a leader.
 No test races a promotion with an edit, an eviction or a purge.
+
+## Tags that a set-up writes straight to the store
+
+The set-up of `second_restore_loses_registered_tags` failed once at 0667cd94, as plain Lance reported that its own new tag existed. By reading, the simulator had failed a PUT that took effect, as it does
+for one write in 2,000. The 16 such calls now accept that error if the tag names the expected version. No assertion changed. Nobody else has reviewed this.

@@ -61,3 +61,14 @@ def append_fragment(plain_table: PlainTable, rows: Any, fragment_id: int) -> Non
     operation = lance.LanceOperation.Append([dataclasses.replace(fragment, id=fragment_id)])
     version = plain_table.open().version
     lance.LanceDataset.commit(plain_table.uri, operation, version, storage_options=options)
+
+
+def create_plain_tag(tags, name, version):
+    """Creates a tag straight on the store. A PUT that the simulator fails may take effect, and
+    Lance's retry then reports a conflict with its own tag.
+    """
+    try:
+        tags.create(name, version)
+    except ValueError:
+        if tags.list().get(name, {}).get("version") != version:
+            raise

@@ -11,7 +11,7 @@ from itertools import count, takewhile
 from pathlib import Path
 
 import pytest
-from bucket import PlainTable, find_plain_table
+from bucket import PlainTable, create_plain_tag, find_plain_table
 from cluster import ApiError, Cluster, RemoteTable, run_command, start_cluster, wait_until
 from rows import KEYED_SCHEMA, make_rows, scan_keys
 from store_proxy import StoreProxy, start_proxied_cluster
@@ -109,7 +109,7 @@ def test_tags_of_a_registered_table_keep_their_metadata(
     plain_table = PlainTable(cluster, f"existing/{table.name}.lance")
     tags = plain_table.write(make_rows([1]), "create").tags
     for tag in ["kept", "moved", "deleted"]:
-        tags.create(tag, 1)
+        create_plain_tag(tags, tag, 1)
         tags.replace_metadata(tag, {"model": tag})
     expected, original_objects = tags.list(), plain_table.list_objects()
     table.post("register", {"location": plain_table.uri})
@@ -171,7 +171,7 @@ def test_drop_after_a_failed_deregistration_leaves_the_table_as_registered(
     cleaning_cluster: Cluster,
 ) -> None:
     plain_table = PlainTable(cleaning_cluster, "existing/t.lance")
-    plain_table.write(make_rows([1]), "create").tags.create("golden", 1)
+    create_plain_tag(plain_table.write(make_rows([1]), "create").tags, "golden", 1)
     original_objects = plain_table.list_objects()
     table = RemoteTable(cleaning_cluster.api, "t")
     table.post("register", {"location": plain_table.uri})
@@ -260,7 +260,7 @@ def test_tag_keeps_its_deletion_file_after_a_second_registration(cleaning_cluste
 def register_tagged_table(cluster: Cluster) -> tuple[RemoteTable, PlainTable]:
     """The bucket has the tag `golden`, with the key 1."""
     plain_table = PlainTable(cluster, "existing/t.lance")
-    plain_table.write(make_rows([1]), "create").tags.create("golden", 1)
+    create_plain_tag(plain_table.write(make_rows([1]), "create").tags, "golden", 1)
     table = RemoteTable(cluster.api, "t")
     table.post("register", {"location": plain_table.uri})
     return table, plain_table

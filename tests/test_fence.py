@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from bucket import PlainTable, find_plain_table
+from bucket import PlainTable, create_plain_tag, find_plain_table
 from cluster import ApiError, Cluster, RemoteTable, run_command, start_cluster, wait_until
 from rows import KEYED_SCHEMA, make_rows, scan_keys
 from test_cleanup import SETTINGS as CLEANUP_SETTINGS
@@ -137,7 +137,7 @@ def test_foreign_objects_and_a_failing_table_stop_no_other_export(tmp_path: Path
 def register_tagged_table(cluster: Cluster, name: str) -> tuple[RemoteTable, PlainTable]:
     """Version 1 has no rows and the tag `registered`, which is then deleted through Pennon."""
     table, plain_table = RemoteTable(cluster.api, name), PlainTable(cluster, f"old/{name}.lance")
-    plain_table.write(KEYED_SCHEMA.empty_table(), "create").tags.create("registered", 1)
+    create_plain_tag(plain_table.write(KEYED_SCHEMA.empty_table(), "create").tags, "registered", 1)
     plain_table.write(make_rows([1, 2], schema=KEYED_SCHEMA), "append")
     table.post("register", {"location": plain_table.uri})
     table.post("tags/delete", {"tag": "registered"})
@@ -194,7 +194,7 @@ def test_direct_tag_or_branch_is_a_fork_that_stops_cleanup(
 def test_drop_keeps_the_files_of_a_direct_tag(cleaning_cluster: Cluster) -> None:
     table = RemoteTable(cleaning_cluster.api, "t").create(make_rows([1]))
     plain_table = find_plain_table(cleaning_cluster, table)
-    plain_table.open().tags.create("direct", 1)
+    create_plain_tag(plain_table.open().tags, "direct", 1)
     table.post("drop")
     # The first may be deleted in the same round as the table.
     wait_for_cleanup(cleaning_cluster)

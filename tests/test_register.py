@@ -7,7 +7,7 @@ from typing import Any
 import lance
 import pyarrow as pa
 import pytest
-from bucket import PlainTable, find_plain_table, scan_with_lineage
+from bucket import PlainTable, create_plain_tag, find_plain_table, scan_with_lineage
 from cluster import GATEWAY_BUCKET, ApiError, Cluster, RemoteTable
 from lance.file import LanceFileWriter
 from lance.fragment import DataFile, FragmentMetadata
@@ -40,8 +40,8 @@ def test_table_keeps_its_history_tags_and_indexes_and_leaves_as_plain_lance(
     plain_table.write(rows, "create", max_rows_per_file=100, **FORMATS[format_name])
     dataset = plain_table.open()
     dataset.delete("id % 10 = 3")
-    dataset.tags.create("early", 2)
-    dataset.tags.create("obsolete", 1)
+    create_plain_tag(dataset.tags, "early", 2)
+    create_plain_tag(dataset.tags, "obsolete", 1)
     upsert_rows(dataset, make_rows([5, 300], revision=1))
     dataset.optimize.compact_files()
     dataset.create_scalar_index("id", "BTREE")
@@ -118,7 +118,7 @@ def test_history_holds_the_tagged_versions_before_a_gap(
 ) -> None:
     for key in range(5):
         dataset = plain_table.write(make_rows([key]), "append" if key else "create")
-    dataset.tags.create("old", 2)
+    create_plain_tag(dataset.tags, "old", 2)
     dataset.cleanup_old_versions(retain_versions=2, error_if_tagged_old_versions=False)
     table.post("register", {"location": plain_table.uri})
     assert [version["version"] for version in table.open_lance().versions()] == [2, 4, 5, 6]
@@ -211,7 +211,7 @@ def test_row_counts_of_an_old_lance_release_are_read_from_the_files(
     lance.LanceDataset.commit(dataset, lance.LanceOperation.Append([fragment]), read_version=1)
     assert plain_table.open().count_rows() == 8
     set_writer_version(cluster, plain_table, None)
-    plain_table.open().tags.create("old", 2)
+    create_plain_tag(plain_table.open().tags, "old", 2)
     table.post("register", {"location": plain_table.uri})
     assert [table.open_lance(version).count_rows() for version in [1, "old", 3]] == [5, 10, 10]
     assert plain_table.open().count_rows() == 10

@@ -6,7 +6,7 @@ import lance
 import lancedb
 import pyarrow as pa
 import pytest
-from bucket import append_fragment
+from bucket import append_fragment, create_plain_tag
 from cluster import ApiError, run_command, wait_until
 from rows import (
     KEYED_SCHEMA,
@@ -208,7 +208,7 @@ def test_unsupported_old_version_does_not_block_a_registration_unless_it_is_tagg
 ):
     dataset = plain_table.write(pa.table({"id": [1], "image": lance.blob_array([b"x"])}), "create")
     dataset.drop_columns(["image"])
-    dataset.tags.create("images", 1)
+    create_plain_tag(dataset.tags, "images", 1)
     with pytest.raises(ApiError, match=r"version 1 .*delete the tags"):
         table.post("register", {"location": plain_table.uri})
     dataset.tags.delete("images")

@@ -10,6 +10,7 @@ import lance
 import pyarrow as pa
 from support.deployment import Deployment, create_s3_client, poll_until
 from support.harness import IS_CONTROL, finish
+from support.lance_clients import create_plain_tag
 from support.store_proxies import HandlerProxy, ProxyHandler
 
 LOCATION = "old/t"
@@ -45,7 +46,7 @@ with cluster:
     store, options = create_s3_client(cluster.store), cluster.get_storage_options()
     uri = f"s3://pennon/{LOCATION}"
     tags = lance.write_dataset(pa.table({"id": [0]}), uri, storage_options=options).tags
-    tags.create("a", 1)
+    create_plain_tag(tags, "a", 1)
     tags.replace_metadata("a", {"model": "first"})
     expected = [0], tags.list()
     cluster.post("table/t/register", {"location": uri}).raise_for_status()

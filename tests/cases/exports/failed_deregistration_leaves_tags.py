@@ -12,6 +12,7 @@ import lance
 import pyarrow as pa
 from support.deployment import Deployment, create_s3_client
 from support.harness import IS_CONTROL, finish
+from support.lance_clients import create_plain_tag
 from support.store_proxies import HandlerProxy, ProxyHandler
 
 
@@ -42,7 +43,9 @@ with cluster:
         cluster.post(f"table/{route}", body).raise_for_status()
 
     uri = "s3://pennon/old/registered"
-    lance.write_dataset(pa.table({"id": [0]}), uri, storage_options=options).tags.create("a", 1)
+    create_plain_tag(
+        lance.write_dataset(pa.table({"id": [0]}), uri, storage_options=options).tags, "a", 1
+    )
     call_route("registered/register", {"location": uri})
     location = database.create_table("created", [{"id": 0}]).describe().location
     for name, route in [("registered", "update"), ("created", "create")]:

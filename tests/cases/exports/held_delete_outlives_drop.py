@@ -11,6 +11,7 @@ import lance
 import pyarrow as pa
 from support.deployment import create_s3_client, poll_until
 from support.harness import IS_CONTROL, finish
+from support.lance_clients import create_plain_tag
 from support.registered_tags import URI, count_objects, start_proxied_cluster
 
 received_event, finished_event = threading.Event(), threading.Event()
@@ -38,7 +39,7 @@ def is_deleted():
 with start_proxied_cluster() as (cluster, proxy), ThreadPoolExecutor(1) as executor:
     s3, options = create_s3_client(cluster.store), cluster.get_storage_options()
     tags = lance.write_dataset(pa.table({"id": [0]}), URI, storage_options=options).tags
-    tags.create("golden", 1)
+    create_plain_tag(tags, "golden", 1)
     cluster.post("table/t/register", {"location": URI}).raise_for_status()
     cluster.post("table/t/tags/delete", {"tag": "golden"}).raise_for_status()
     proxy.intercept_request = hold_tag_deletion

@@ -14,6 +14,7 @@ import lance
 import pyarrow as pa
 from support.deployment import Deployment, create_s3_client, poll_until
 from support.harness import IS_CONTROL, finish
+from support.lance_clients import create_plain_tag
 
 settings = {"transaction_lifetime_s": 2, "archive_interval_ms": 200, "cleanup_interval_ms": 200}
 with Deployment(1, 1, settings, {"export_interval_s": 1}, latency_ms=(0, 0)) as cluster:
@@ -34,7 +35,7 @@ with Deployment(1, 1, settings, {"export_interval_s": 1}, latency_ms=(0, 0)) as 
         )
         dataset.delete("id < 30")
         if name == "untagged":
-            dataset.tags.create("before_compaction", dataset.version)
+            create_plain_tag(dataset.tags, "before_compaction", dataset.version)
         dataset.optimize.compact_files()
         register_table(name).raise_for_status()
         if not IS_CONTROL:

@@ -7,6 +7,7 @@ import lance
 import pyarrow as pa
 from support.deployment import poll_until
 from support.harness import IS_CONTROL, finish
+from support.lance_clients import create_plain_tag
 from support.registered_tags import URI, refuse_requests, start_proxied_cluster
 
 
@@ -18,7 +19,7 @@ with start_proxied_cluster() as (cluster, proxy):
     refuse_requests(proxy, has_long_segment)
     options = cluster.get_storage_options()
     tags = lance.write_dataset(pa.table({"id": [0]}), URI, storage_options=options).tags
-    tags.create("x" * (200 if IS_CONTROL else 240), 1)
+    create_plain_tag(tags, "x" * (200 if IS_CONTROL else 240), 1)
     cluster.post("table/t/register", {"location": URI}).raise_for_status()
     cluster.post("table/t/drop").raise_for_status()
     is_deleted = poll_until(lambda: lance.dataset(URI, storage_options=options).version == 1, 35)

@@ -128,3 +128,14 @@ def rerun_with_pylance(version):
     if lance.__version__ != version:
         with install_pylance(version) as environment:
             sys.exit(subprocess.run([sys.executable, *sys.argv], env=environment).returncode)
+
+
+def create_plain_tag(tags, name, version):
+    """Creates a tag straight on the store. A PUT that the simulator fails may take effect, and
+    Lance's retry then reports a conflict with its own tag.
+    """
+    try:
+        tags.create(name, version)
+    except ValueError:
+        if tags.list().get(name, {}).get("version") != version:
+            raise

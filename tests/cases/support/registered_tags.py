@@ -8,7 +8,7 @@ import lance
 import pyarrow as pa
 from support.deployment import Deployment, create_s3_client, poll_until
 from support.harness import FAST_STORE, Cluster, call_route, finish
-from support.lance_clients import Bucket
+from support.lance_clients import Bucket, create_plain_tag
 from support.releases import build_unpack_prefix
 from support.store_proxies import HandlerProxy, ProxyHandler
 
@@ -53,8 +53,8 @@ def fail_deregistration(cluster, proxy, prepare=lambda: None):
     """Deletes, moves and creates a tag, and fails a deregistration once it has written them."""
     options = cluster.get_storage_options()
     tags = lance.write_dataset(pa.table({"id": [0]}), URI, storage_options=options).tags
-    tags.create("deleted", 1)
-    tags.create("moved", 1)
+    create_plain_tag(tags, "deleted", 1)
+    create_plain_tag(tags, "moved", 1)
     cluster.post("table/t/register", {"location": URI}).raise_for_status()
     version = cluster.connect().open_table("t").append([{"id": 1}]).version
     cluster.post("table/t/tags/delete", {"tag": "deleted"}).raise_for_status()
