@@ -1,6 +1,6 @@
 # A second test of the testers' fixes, and a test of `purge`
 
-A model that wrote none of the code ran separate processes for about 90 minutes, on a 32-core VM at load averages of 50 to 260.
+A model that wrote none of the code ran separate processes for about two hours, on a 32-core VM at load averages of 50 to 260.
 Other models fixed the finds, and the first then tested each fix. [The check under faults](checks-of-promises.md) found three of them.
 
 ## Finds
@@ -11,7 +11,7 @@ Other models fixed the finds, and the first then tested each fix. [The check und
 | `old_lance_overwrite_confuses_its_session` | **Wrong row ids.** Lance 10 starts the fragment ids again in an overwrite, and its session returned the ids of the replaced rows | Fixed, and tested with 40 histories |
 | `old_lance_compaction_breaks_newer_btree` | **Missing rows, in Lance 15 too.** A compaction by Lance 10 to 14 moved the coverage of an index of row addresses, also of one that the indexer had built | Fixed. It was gone from the 12 failing histories, and from about 110 others |
 | `old_lance_rollback_loads_newer_index` | **Missing rows.** After its own `restore()`, a Lance 10 session used an index that it otherwise ignores | Fixed, and tested with 50 histories of many rollbacks, which found the next |
-| `segment_after_rollback_misleads_old_lance` | **Stale matches in Lance 14 and older.** A full-text segment that the indexer had begun landed after a rollback. It covers only a removed fragment, so the version gets no reader flag, but its entries have the ids of live rows | Fixed: a rollback refuses the commits of the builds that it overtakes. The case failed in 5 of 10 runs, and then passed 12 of 12 |
+| `segment_after_rollback_misleads_old_lance` | **Stale matches in Lance 14 and older.** A full-text segment that the indexer had begun landed after a rollback. It covers only a removed fragment, so the version gets no reader flag, but its entries have the ids of live rows | Fixed: a rollback refuses the commits of the builds that it overtakes. The case failed in 5 of 10 runs, and then passed 12 of 12. Another 12 runs and 25 histories of rollbacks passed too, and the index caught up afterwards |
 | A write after a purge | Every write through a new handle failed for good, because its lowest acceptable version had been given up | Fixed before `purge` was merged |
 | A purge with pylance's full-text index | The rebuild failed on an option | The same |
 | A purge after a deregistration and a registration | **Text remained**: a voter's snapshot kept a rejected key under the earlier table id | The same |

@@ -24,7 +24,7 @@ value to a fork, and fails unless the model reports each.
 |---|---|
 | An acknowledged commit survives the loss of a minority of voters with their disks, of all caches, and of every process | Z, P, E, H |
 | A voter with an old or empty disk catches up before it counts | Z, P, E, H |
-| An old cache disk gives no wrong row | Z, P, E, H |
+| An old cache disk gives no wrong row | Z, P, E |
 | A read sees exactly one version, in request order; `take`, `get` and a Lance scan agree | Z, P, E, H |
 | Versions have no fork, and no gap but that of a recovery | Z, P, E, H |
 | `latest` is linearizable on any node; a session never goes back | Z, P, E, H |
@@ -76,3 +76,64 @@ All ran on a 32-core VM at load averages of 50 to 260. Each detected all of its 
 
 The failures of purges [are fixed](checks-of-fixes-and-purges.md). The searches are [a known issue](../docs/known-issues.md): after each restart, the large table's node reads
 the filter's column again, on one thread at niceness 10. That took up to 14 s or outlasted the check's read timeout of 15 s, half the default. It was not measured on idle cores.
+
+## The final code
+
+Each program ran once on 0667cd94, two at a time on six cores of that VM, beside the other tests at load averages of up to 165. Each had three voters.
+
+| Program and seed | Faults | Writes | Reads | Corruptions detected | Result |
+|---|---|---|---|---|---|
+| Z, 111, 300 s | 27 | 24,042 | 80,637 | 17 of 17 | **Failed**, by a fault of the check: one `client-crash`. No reply violated a promise |
+| P, 112, 240 s | 20 | 26,114 | 71,891 | 7 of 7 | Passed |
+| E, 113, 240 s | 17 | 19,834 | 33,534 | 9 of 9 | **Failed**, by an outdated assumption: four reports of one delete. With that corrected, the same record passes |
+| H, 114, 240 s | 17 | 23,279 | 44,716 | 13 of 13 | Passed |
+
+**Z.** One client's own search of the bucket kept meeting the errors that the simulator injects, and gave up after 90 s. So one of 12 purges had no search of the bucket, and one of
+the two purging clients stopped halfway. The search should repeat a failed GET by itself, and does not yet. The run had 775 expired rows, 548 deletes by filter, 6,341 increments, 43 added
+columns and 5,046 searches. Seven purges listed a node as down. Isolated nodes refused all 171 writes and `latest` reads. No fault of a zone or a leader stopped commits for over 0.8 s.
+Its rolling restart kept one release: the only upgrade under this check is that of 83931a2d above.
+
+**E.** It takes its table `addressed` for one without stable row ids, and forgets all row ids at a compaction. But Lance 15 creates that table, so it has them from version 1. Version 197 was an acknowledged delete
+of the row ids 72 and 48, which reads of its base version show for the keys 27 and 19. It followed a compaction, so the model kept both rows, while Pennon had rightly deleted them. The other three reports follow from
+that. The record was checked again with `has_stable_row_ids=True` for that table, which also compares its row ids, and had no violation. No other model has reviewed this, and E no longer covers a table without stable row ids.
+
+The previous commit of the code, 52c5789b, had two runs, and those of E and H were stopped unfinished when 0667cd94 replaced it.
+
+| Program and seed | Faults | Writes | Reads | Result |
+|---|---|---|---|---|
+| Z, 101, 300 s | 27 | 24,273 | 84,958 | **Failed**: one search timed out in a rolling restart, as above |
+| P, 102, 240 s | 20 | 28,177 | 80,420 | Passed |
+
+On 578133bc, a run of 60 s of each of P, E and H had passed. An earlier one of P died when its client library was replaced under it.
+
+### The copies of P and E
+
+H ran unchanged. P and E predate [version gaps](version-gaps.md), so their copies pass the result of `load_records` through this function:
+
+```python
+def close_gap(records):
+    def renumber(version):
+        return version - 999_999 if version and version > 1_000_000 else version
+
+    listings = [getattr(record, "versions", record) for record in records]
+    listings = [listing for listing in listings if isinstance(listing, list)]
+    added_version = min(
+        (info.version for listing in listings for info in listing if info.version > 1_000_000),
+        default=None,
+    )
+    for listing in listings:
+        listing[:] = [
+            replace(
+                info,
+                version=renumber(info.version),
+                operation="compaction" if info.version == added_version else info.operation,
+            )
+            for info in listing
+        ]
+    for read in (record for record in records if isinstance(record, Read)):
+        for name in {"version", "answered_version"} & set(vars(read)):
+            setattr(read, name, renumber(getattr(read, name)))
+    return records
+```
+
+In P, `find_last_run` also counts a step of 1,000,000 as consecutive. Nothing else differs. A watchdog would have ended a run at 20 GB of memory, and none reached that.
