@@ -280,3 +280,13 @@ No test races a promotion with an edit, an eviction or a purge.
 
 The set-up of `second_restore_loses_registered_tags` failed once at 0667cd94, as plain Lance reported that its own new tag existed. By reading, the simulator had failed a PUT that took effect, as it does
 for one write in 2,000. The 16 such calls now accept that error if the tag names the expected version. No assertion changed. Nobody else has reviewed this.
+
+## Three races in one run of de817c4c
+
+Each test had passed twice on the same product code or its parent. The causes are by reading, and nobody else has reviewed the changes.
+
+| Test | Cause | Change |
+|---|---|---|
+| `long_tag_blocks_deletion` | The awaited deletion came between Lance's listing and its read | The poll goes on after that error |
+| `test_create_sets_the_retention_of_a_declared_name` | An export retains version 1 for five minutes | It waits until version 1 or 2 expires |
+| `test_closed_tables_answer_pinned_fetches_without_the_catalog` | Every answer was right, but the survivor unpacked no table, as all were open | The original timing still checks the answers. A second variant waits until the tables are closed, and requires the unpacking |

@@ -71,7 +71,10 @@ def test_closed_table_is_read_from_the_cache(cluster: Cluster) -> None:
     assert cluster.sum_metric("pennon_forwarded_fetches_total") == 0
 
 
-def test_closed_tables_answer_pinned_fetches_without_the_catalog(cluster: Cluster) -> None:
+@pytest.mark.parametrize("waits_for_closing", [False, True])
+def test_closed_tables_answer_pinned_fetches_without_the_catalog(
+    cluster: Cluster, waits_for_closing: bool
+) -> None:
     database, nodes = pennon.connect(cluster.url, cluster.api_key), cluster.get_nodes("cache")
     tables = [database.open_table(f"t{index}") for index in range(TABLE_COUNT)]
     old_snapshots = [table.snapshot() for table in tables]
@@ -80,12 +83,16 @@ def test_closed_tables_answer_pinned_fetches_without_the_catalog(cluster: Cluste
     for index, table in enumerate(tables):
         table.upsert(build_rows(KEYS[:5], -index))
     new_snapshots = [table.snapshot() for table in tables]
+    if waits_for_closing:
+        wait_until_closed(nodes)
     for node in [*cluster.get_nodes("catalog"), nodes[0]]:
         stop_node(node, signal.SIGKILL)
     for index, (old, new) in enumerate(zip(old_snapshots, new_snapshots, strict=True)):
         assert new.get(KEYS)["value"].to_pylist() == [-index] * 5 + [index] * 15
         assert old.get(KEYS)["value"].to_pylist() == [index] * 20
-    assert read_metric(nodes[1], "pennon_unpacked_table_fetches_total") > 0
+    # Otherwise the survivor may have all tables open, as when it has answered every `snapshot()`.
+    if waits_for_closing:
+        assert read_metric(nodes[1], "pennon_unpacked_table_fetches_total") > 0
     assert read_metric(nodes[1], "pennon_row_extent_store_loads_total") == 0
 
 

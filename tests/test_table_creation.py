@@ -133,7 +133,12 @@ def test_create_sets_the_retention_of_a_declared_name(table: RemoteTable) -> Non
 
     table.insert(make_rows([2]))
     table.insert(make_rows([3]))
-    wait_until(lambda: table.post("version/list")["versions"][0]["version"] > 1, "it expires")
+
+    def list_versions() -> set[int]:
+        return {entry["version"] for entry in table.post("version/list")["versions"]}
+
+    # An export retains one of the two until the next export.
+    wait_until(lambda: {1, 2} - list_versions(), "a replaced version expires")
 
 
 def test_name_always_has_a_table_during_overwrites(cluster: Cluster, table: RemoteTable) -> None:

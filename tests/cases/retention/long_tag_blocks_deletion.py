@@ -3,6 +3,8 @@
 fenced. With --control the tag has 200 bytes.
 """
 
+from contextlib import suppress
+
 import lance
 import pyarrow as pa
 from support.deployment import poll_until
@@ -15,6 +17,12 @@ def has_long_segment(handler):
     return any(len(segment) > 255 for segment in handler.path.partition("?")[0].split("/"))
 
 
+def is_unfenced():
+    # The fence can be deleted between Lance's listing and its read.
+    with suppress(ValueError):
+        return lance.dataset(URI, storage_options=options).version == 1
+
+
 with start_proxied_cluster() as (cluster, proxy):
     refuse_requests(proxy, has_long_segment)
     options = cluster.get_storage_options()
@@ -22,7 +30,7 @@ with start_proxied_cluster() as (cluster, proxy):
     create_plain_tag(tags, "x" * (200 if IS_CONTROL else 240), 1)
     cluster.post("table/t/register", {"location": URI}).raise_for_status()
     cluster.post("table/t/drop").raise_for_status()
-    is_deleted = poll_until(lambda: lance.dataset(URI, storage_options=options).version == 1, 35)
+    is_deleted = poll_until(is_unfenced, 35)
     finish(
         bool(is_deleted),
         "the fence is removed",
