@@ -15,7 +15,7 @@ use futures::future::select_ok;
 use pennon_core::{
     ApiKeyHash, ClusterMetadata, CommitRequest, CommitResult, Delta, Error, ErrorKind,
     HistoryAssembler, KeyList, RequestDigest, Result, RowId, TableHistory, TableId, TableName,
-    TableState, TransactionId, Version, ensure, error,
+    TableState, TransactionId, Version, ensure, error, stored_format::FormatVersion,
 };
 use pennon_proto::catalog::{
     BUCKET_TOKEN_TIMEOUT, BarrierSpacing, BoundedDelta, BucketTokenReply, CatalogStatus, Clock,
@@ -186,10 +186,10 @@ impl CatalogClient {
         read(&self.shared.sessions.replica.metadata.load())
     }
 
-    /// A message that a later version adds may be sent only once this has reached that version. It
-    /// lags the catalog by a heartbeat.
-    pub fn get_cluster_version(&self) -> u8 {
-        self.shared.sessions.cluster_version.load(std::sync::atomic::Ordering::Relaxed)
+    /// A message that `version` adds may be sent only once this is true. It lags the catalog by a
+    /// heartbeat, and is false before the first one.
+    pub fn has_cluster_version(&self, version: FormatVersion) -> bool {
+        self.shared.sessions.cluster_version.load(Ordering::Relaxed) >= version as u8
     }
 
     /// The tables whose placement changed after `known_epoch`, up to at least the epoch of any

@@ -16,17 +16,18 @@ pub enum FormatVersion {
     V4 = 4,
     V5 = 5,
     V6 = 6,
+    V7 = 7,
 }
 
 impl FormatVersion {
     /// The newest version of this build.
-    pub const CURRENT: Self = Self::V6;
+    pub const CURRENT: Self = Self::V7;
     /// The oldest version that this build writes.
     pub const OLDEST_WRITABLE: Self = Self::V6;
 
     /// `subject` names the versioned value in the error.
     pub fn parse_version(subject: &str, number: u8) -> Result<Self> {
-        [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6]
+        [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6, Self::V7]
             .into_iter()
             .find(|version| *version as u8 == number)
             .ok_or_else(|| {
