@@ -229,3 +229,17 @@ def test_native_write_that_was_refused_never_lands_after_its_table_returns(
     with pytest.raises(refusal.type):
         database.open_table(remote_table.name).append(rows, transaction_id=transaction_id)
     assert remote_table.get_version() == 1
+
+
+def test_transaction_id_is_bound_to_the_nulls_of_nested_structs(
+    cluster: Cluster, table: RemoteTable
+) -> None:
+    schema = pa.schema({"a": pa.struct({"b": pa.struct({"b": pa.int64()})})})
+    rows = pa.table({"a": [{"b": {"b": None}}]}, schema)
+    query = {"transaction_id": create_transaction_id(cluster)}
+    table.create(rows)
+    version = table.post("insert", rows, **query)["version"]
+
+    assert table.post("insert", rows, **query)["version"] == version
+    with pytest.raises(ApiError, match=r"400 .*already used"):
+        table.post("insert", pa.table({"a": [None]}, schema), **query)

@@ -158,9 +158,9 @@ impl EncodedRows {
         Ok(bytes.into())
     }
 
-    /// Continues the hash `seed` as [`hash_rows`] does. It blocks.
+    /// Folds the [`hash_rows`] of `seed` into 64 bits. It blocks.
     pub(crate) fn compute_hash(&self, seed: u64) -> Result<u64> {
-        let (mut decoder, mut offset, mut hash) = (IpcStreamDecoder::default(), 0, seed);
+        let (mut decoder, mut offset, mut hash) = (IpcStreamDecoder::default(), 0, seed.into());
         while offset < self.get_size_bytes() {
             let mut message = Bytes::new();
             while let size_bytes = IpcStreamDecoder::measure_message(&message)?
@@ -172,6 +172,6 @@ impl EncodedRows {
             let batches = decoder.decode_messages(message)?;
             hash = batches.iter().fold(hash, |hash, batch| hash_rows(batch, hash));
         }
-        Ok(hash)
+        Ok(hash as u64 ^ (hash >> 64) as u64)
     }
 }

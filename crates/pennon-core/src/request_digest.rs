@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestDigest {
     operation_hash: u32,
-    /// The second half of a command's hash. Format version 2 also kept the hash of a write's keys
-    /// here, which later writes leave unknown.
+    /// The second half of a command's hash, or the hash of the nesting of a write's structs. Format
+    /// version 2 kept the hash of a write's keys here.
     command_hash: u32,
     /// Everything that a request asks for, apart from a write's operation and table.
     content_hash: u64,
@@ -39,6 +39,13 @@ impl RequestDigest {
     #[must_use]
     pub fn with_content(self, content_hash: u64) -> Self {
         Self { content_hash: content_hash.max(1), ..self }
+    }
+
+    /// For a write. Releases of format version 6 leave `nesting_hash` unknown, so a repeat through
+    /// one of their nodes still matches.
+    #[must_use]
+    pub fn with_nesting(self, nesting_hash: u32) -> Self {
+        Self { command_hash: nesting_hash, ..self }
     }
 
     /// For a command on a table that its request named. `alias` is the digest of that request, which

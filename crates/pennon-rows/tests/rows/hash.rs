@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, Float32Array, Int32Array, RecordBatch, StringArray},
+    array::{ArrayRef, Float32Array, Int32Array, NullArray, RecordBatch, StringArray, StructArray},
     compute::cast,
-    datatypes::DataType,
+    datatypes::{DataType, Field},
 };
 use pennon_rows::{hash_rows, read_ipc_stream, write_ipc_stream};
 use proptest::{prelude::*, sample::Index};
@@ -32,7 +32,7 @@ proptest! {
     }
 }
 
-fn hash_column(name: &str, column: ArrayRef) -> u64 {
+fn hash_column(name: &str, column: ArrayRef) -> u128 {
     hash_rows(&RecordBatch::try_from_iter([(name, column)]).unwrap(), 0)
 }
 
@@ -48,4 +48,31 @@ fn hash_covers_names_types_and_row_order_but_not_layout() {
     assert_ne!(hash, hash_column("b", Arc::new(Int32Array::from(vec![0, 1]))));
     assert_ne!(hash, hash_column("a", Arc::new(Int32Array::from(vec![1, 0]))));
     assert_ne!(hash, hash_column("a", Arc::new(Float32Array::from(vec![0.0, f32::from_bits(1)]))));
+}
+
+fn build_struct(name: &str, column: ArrayRef, is_valid: bool) -> ArrayRef {
+    let fields = vec![Field::new(name, column.data_type().clone(), true)];
+    Arc::new(StructArray::new(fields.into(), vec![column], Some(vec![is_valid].into())))
+}
+
+#[test]
+fn hash_covers_the_nesting_of_structs() {
+    let null: ArrayRef = Arc::new(NullArray::new(1));
+    let hash_nested = |[column_name, outer_name, inner_name]: [&str; 3], is_valid| {
+        let inner = build_struct(inner_name, null.clone(), true);
+        hash_column(column_name, build_struct(outer_name, inner, is_valid))
+    };
+    assert_ne!(hash_nested(["c0"; 3], true), hash_nested(["c0"; 3], false));
+    assert_ne!(hash_nested(["a", "b", "c"], true), hash_nested(["b", "a", "c"], true));
+}
+
+/// A write may be repeated through a node of another release.
+#[test]
+fn low_half_of_the_hash_is_that_of_format_version_6() {
+    let numbers: ArrayRef = Arc::new(Int32Array::from(vec![7]));
+    let nested_hash = hash_column("a", build_struct("b", numbers.clone(), true));
+    assert_eq!(
+        (hash_column("a", numbers), nested_hash as u64),
+        (1643894479161081919, 5020694576142578669)
+    );
 }

@@ -44,6 +44,12 @@ impl SharedDigest {
         let mut digest = self.0.lock();
         *digest = digest.with_content(content_hash);
     }
+
+    /// `row_hash` is from [`pennon_rows::hash_rows`].
+    pub fn set_rows(&self, row_hash: u128) {
+        let mut digest = self.0.lock();
+        *digest = digest.with_content(row_hash as u64).with_nesting((row_hash >> 64) as u32);
+    }
 }
 
 /// One node's attempt of a write.

@@ -18,7 +18,7 @@ const SLICE_BYTES: usize = 1 << 20;
 pub struct InputHasher {
     pub writer: Arc<Writer>,
     pub digest: SharedDigest,
-    pub hash: u64,
+    pub hash: u128,
 }
 
 impl InputHasher {
@@ -36,11 +36,15 @@ impl InputHasher {
 
     /// Call it after the last segment.
     pub fn finish(self) {
-        self.digest.set_content(self.hash);
+        self.digest.set_rows(self.hash);
     }
 }
 
-async fn hash_segment(segment: &Segment, mut hash: u64, memory: &mut WorkingMemory) -> Result<u64> {
+async fn hash_segment(
+    segment: &Segment,
+    mut hash: u128,
+    memory: &mut WorkingMemory,
+) -> Result<u128> {
     let mut reader = RowReader::open(segment, memory).await?;
     while let Some(schema) = reader.peek_schema(memory)?
         && let Some(rows) = reader.peek_rows(&schema, SLICE_BYTES, usize::MAX, memory)?

@@ -155,7 +155,7 @@ impl Input {
         parameter_hash: u64,
     ) -> Result<()> {
         let (writer, digest) = (writer.clone(), transaction.share_digest());
-        self.hasher = Some(InputHasher { writer, digest, hash: parameter_hash });
+        self.hasher = Some(InputHasher { writer, digest, hash: parameter_hash.into() });
         self.hash_segments(0).await
     }
 
