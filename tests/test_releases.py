@@ -145,6 +145,11 @@ def test_stored_cluster_opens_whole_and_takes_writes(
     # The caches are now cold, and the log holds the entries of both builds.
     with start_cluster(tmp_path, *SETTINGS) as cluster:
         check_tables(cluster, expected["tables"])
+        assert run_command(cluster, "upgrade", "status")["state"] == "finalizable"
+        assert run_command(cluster, "upgrade", "finalize")["state"] == "current"
+        check_tables(cluster, expected["tables"])
+    with start_cluster(tmp_path, *SETTINGS) as cluster:
+        check_tables(cluster, expected["tables"])
 
 
 def test_stored_bucket_restores_whole_and_takes_writes(
