@@ -24,7 +24,9 @@ class BucketSearch:
     """It reads an object again only if its ETag has changed."""
 
     def __init__(self, api):
-        self.client, self.markers_by_object = connect_s3(api.get_store_options()), {}
+        # A search makes thousands of requests, and the simulator fails some of them.
+        self.client = connect_s3(api.get_store_options(), attempt_count=8)
+        self.markers_by_object = {}
 
     def search_object(self, entry):
         identity = (entry["Key"], entry["ETag"])

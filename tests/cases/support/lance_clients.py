@@ -79,14 +79,14 @@ def install_pylance(version):
         yield {**os.environ, "PYTHONPATH": os.pathsep.join([package_directory, *sys.path])}
 
 
-def connect_s3(options):
+def connect_s3(options, attempt_count=1):
     return boto3.client(
         "s3",
         endpoint_url=options["aws_endpoint"],
         region_name=options["aws_region"],
         aws_access_key_id=options["aws_access_key_id"],
         aws_secret_access_key=options["aws_secret_access_key"],
-        config=botocore.config.Config(retries={"total_max_attempts": 1}),
+        config=botocore.config.Config(retries={"total_max_attempts": attempt_count}),
     )
 
 
