@@ -218,14 +218,23 @@ impl ObjectWriter {
         if deltas.is_empty() {
             return Ok(None);
         }
+        let infos = history.iter_deltas_after(version).map(|delta| VersionInfo::from(&*delta));
+        self.write_deltas(&deltas, infos, head.version, head.timestamp_ms).await.map(Some)
+    }
+
+    /// `infos` are those of `deltas`.
+    async fn write_deltas(
+        &mut self,
+        deltas: &[impl Serialize + Sync],
+        infos: impl Iterator<Item = VersionInfo>,
+        last_version: Version,
+        last_timestamp_ms: u64,
+    ) -> Result<Segment> {
         let (address, mut info_bytes) = (self.write_block(&deltas).await?, 0);
         if address.size_bytes >= MIN_SUMMARIZED_DELTA_BYTES * deltas.len() as u64 {
-            let deltas = history.iter_deltas_after(version);
-            let infos = Vec::from_iter(deltas.map(|delta| VersionInfo::from(&*delta)));
-            info_bytes = self.write_block(&infos).await?.size_bytes;
+            info_bytes = self.write_block(&Vec::from_iter(infos)).await?.size_bytes;
         }
-        let (last_version, last_timestamp_ms) = (head.version, head.timestamp_ms);
-        Ok(Some(Segment { info_bytes, address, last_version, last_timestamp_ms }))
+        Ok(Segment { info_bytes, address, last_version, last_timestamp_ms })
     }
 
     async fn close_span(&mut self, span: &Span, last_timestamp_ms: u64) -> Result<ClosedSpan> {
@@ -316,20 +325,36 @@ impl TablePlan {
         reader: &ArchiveReader,
         writer: &mut ObjectWriter,
     ) -> Result<TableUpdate> {
-        let (table, first_version) = (&self.table, self.table.history.get_oldest_version());
+        let (table, memory_version) = (&self.table, self.table.history.get_oldest_version());
+        // The history in memory may have been truncated past the purge's version before its commit.
+        let archived_version = table.archive.find_span_start(0).unwrap_or(memory_version);
+        let gaps = &table.history.get_head().version_gaps;
+        let first_version = (table.retention.first_version.max(archived_version))
+            .max(gaps.last().map_or(Version(0), |gap| gap.next_version))
+            .min(memory_version);
         let mut excerpts = OrdMap::new();
         for (&version, _) in table.pins.range(..first_version) {
             let checkpoint = reader.load_checkpoint(table, version).await?;
             excerpts.insert(version, writer.write_block(&checkpoint).await?);
         }
-        let state = table.history.get_oldest_state().clone();
+        let state = reader.load_state(table, first_version).await?;
         let delta = match reader.load_delta(table, first_version).await {
             // A recovery has added the version.
             Err(error) if error.kind == pennon_core::ErrorKind::VersionNotFound => None,
             delta => delta?,
         };
         let checkpoint = writer.write_block(&Checkpoint { state, delta }).await?;
-        let segments = Vec::from_iter(writer.write_segment(&table.history, first_version).await?);
+        let (mut segments, mut version) = (Vec::new(), first_version);
+        while version < memory_version {
+            let deltas = reader.load_deltas(table, version.get_next()..=memory_version).await?;
+            let infos = || deltas.iter().map(|delta| VersionInfo::from(&**delta));
+            let last_info = infos().next_back();
+            let last_info = last_info
+                .ok_or_else(|| error!(Internal, "the delta after version {version} is missing"))?;
+            version = last_info.version;
+            segments.push(writer.write_deltas(&deltas, infos(), version, last_info.timestamp_ms).await?);
+        }
+        segments.extend(writer.write_segment(&table.history, memory_version).await?);
         Ok(TableUpdate {
             table_id: table.history.get_head().table_id,
             purged_version: Some(table.retention.purged_version),

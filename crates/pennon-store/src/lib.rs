@@ -8,6 +8,7 @@ mod delete_intents;
 mod deletion;
 mod error;
 mod executor;
+mod file_reads;
 mod identity;
 mod late_writes;
 mod limiter;
@@ -21,6 +22,7 @@ mod upload;
 
 pub use config::StoreConfig;
 pub use deletion::FailedDelete;
+pub use file_reads::may_be_erased;
 pub use identity::{IDENTITY_KEY, OWNER_KEY};
 pub use late_writes::LATE_WRITE_LIFETIME;
 pub use limiter::Priority;

@@ -133,12 +133,24 @@ impl Store {
         range: Range<u64>,
         priority: Priority,
     ) -> Result<Bytes> {
+        self.get_range_with_e_tag(key, range, priority).await.map(|(data, _)| data)
+    }
+
+    pub(crate) async fn get_range_with_e_tag(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<(Bytes, Option<String>)> {
         if range.is_empty() {
-            return Ok(Bytes::new());
+            return Ok((Bytes::new(), None));
         }
         let Range { start, end } = range;
         self.read_object(key, priority, BodySize::new(end - start), |backend, path| async move {
-            backend.get_range(&path, start..end).await
+            let mut reply =
+                backend.get_opts(&path, GetOptions::new().with_range(Some(start..end))).await?;
+            let e_tag = reply.meta.e_tag.take();
+            Ok((reply.bytes().await?, e_tag))
         })
         .await
     }

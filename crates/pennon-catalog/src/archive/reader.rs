@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use pennon_core::{
-    Delta, Error, ErrorKind, Result, TableHistory, TableId, TableState, Version, error,
+    Delta, Error, ErrorKind, Result, TableHistory, TableId, TableState, Version, ensure, error,
 };
 use pennon_proto::catalog::VersionInfo;
 use pennon_store::{Priority, Store};
@@ -106,7 +106,7 @@ impl ArchiveReader {
 
     /// Reads a block past the cache.
     pub async fn read_uncached_block<T: StoredValue>(&self, address: BlockAddress) -> Result<T> {
-        decode_block(&self.fetch_block(address).await?)
+        decode_history_block(&self.fetch_block(address).await?)
     }
 
     pub async fn load_checkpoint(
@@ -398,14 +398,14 @@ impl ArchiveReader {
 
     async fn read_block<T: StoredValue>(&self, address: BlockAddress) -> Result<T> {
         if self.priority == Priority::Maintenance && address.size_bytes <= CHUNK_BYTES {
-            return decode_block(&self.read_through_chunks(address).await?);
+            return decode_history_block(&self.read_through_chunks(address).await?);
         }
         let cached_block = self.cache.lock().blocks.get(&address).cloned();
         if let Some(block) = cached_block {
             return decode_block(&block);
         }
         let block = self.fetch_block(address).await?;
-        let value = decode_block(&block)?;
+        let value = decode_history_block(&block)?;
         self.cache.lock().insert_block(address, &block);
         Ok(value)
     }
@@ -443,6 +443,12 @@ impl ArchiveReader {
             Error::new(ErrorKind::Unavailable, format!("cannot read {key}: {cause}"))
         })
     }
+}
+
+/// A block has zeros if the caller's state is older than a purge, whose new archive has what is retained.
+fn decode_history_block<T: StoredValue>(block: &[u8]) -> Result<T> {
+    ensure!(block.first() != Some(&0), Unavailable, "a purge has erased the archive block");
+    decode_block(block)
 }
 
 /// The segments of `span` that may hold one of `versions`.

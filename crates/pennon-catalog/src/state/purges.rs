@@ -7,7 +7,7 @@
 
 use pennon_core::{
     CompactionIntent, Delta, Error, FileLocation, PurgeState, Result, TableId, TableInfo, Version,
-    ensure, error,
+    ensure, error, stored_format::FormatVersion,
 };
 use pennon_proto::catalog::{LeaseKind, MetadataChange};
 use serde::{Deserialize, Serialize};
@@ -92,6 +92,7 @@ impl CatalogState {
         upload_floor_ms: u64,
     ) -> Result<()> {
         self.check_purge(table_id, first_version)?;
+        let keeps_archived_versions = self.get_cluster_version() >= FormatVersion::V7;
         let table = self.get_table_mut(table_id)?;
         let status = table.get_status();
         let record = table.purge.as_mut().filter(|it| it.upload_floor_ms >= upload_floor_ms);
@@ -110,6 +111,11 @@ impl CatalogState {
         );
         record.error = None;
         table.expire_versions_before(first_version);
+        let retained_version = match keeps_archived_versions {
+            true => first_version,
+            false => table.history.get_oldest_version(),
+        };
+        table.retention.give_up_versions(retained_version, first_version);
 
         let mut purge =
             self.get_table_info(table_id)?.purge.as_deref().copied().unwrap_or_default();
@@ -193,8 +199,6 @@ impl TableRecord {
         if self.history.get_oldest_version() < version {
             self.truncate_history(version);
         }
-        // The archive starts again from memory, which a bulk load may have truncated further.
-        self.retention.give_up_versions(self.history.get_oldest_version(), version);
     }
 
     /// Whether the archive still has the blocks of versions that a purge has given up. The history in

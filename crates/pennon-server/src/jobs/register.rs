@@ -368,10 +368,8 @@ impl FileSource for BucketTable {
 
     async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
         let (key, offset) = get_object_key(&self.location, file);
-        self.registrar
-            .store
-            .get_range(&key, offset + range.start..offset + range.end, Priority::Demand)
-            .await
+        let file_range = offset..offset + file.size_bytes;
+        self.registrar.store.get_file_range(&key, file_range, range, Priority::Demand).await
     }
 }
 

@@ -15,7 +15,7 @@ use pennon_core::{
     layout::{get_file_name_epoch, get_object_key},
 };
 use pennon_index::compute_extent_key;
-use pennon_store::{ObjectInfo, Priority};
+use pennon_store::{ObjectInfo, Priority, may_be_erased};
 use pennon_transport::{Body, decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -310,6 +310,8 @@ impl PageStore {
                         .peers
                         .delegate_load(owner, method::LOAD_BYTE_EXTENT, encode_message(&request)?)
                         .await
+                    // A peer of an earlier release does not check for the zeros of a purge.
+                    && !result.as_ref().is_ok_and(|it| may_be_erased(&request.file.key, it.get_data()))
                 {
                     return result;
                 }
@@ -328,19 +330,9 @@ impl PageStore {
         range: Range<u64>,
         priority: Priority,
     ) -> Result<Bytes> {
-        let object_range = file.offset + range.start..file.offset + range.end;
-        let data = self
-            .store
-            .get_range(&file.key, object_range.clone(), priority)
-            .await
-            .map_err(redact_store_error)?;
-        ensure!(
-            data.len() as u64 == range.end - range.start,
-            Internal,
-            "the object {:?} ends inside the range {object_range:?}",
-            file.key
-        );
-        Ok(data)
+        let file_range = file.offset..file.offset + file.size_bytes;
+        let data = self.store.get_file_range(&file.key, file_range, range, priority).await;
+        data.map_err(redact_store_error)
     }
 
     pub(super) fn find_extent_owner(&self, key: ExtentKey) -> NodeId {

@@ -85,7 +85,7 @@ impl Object {
                 };
                 match size_bytes.or_else(|| services.tables.read_table(info.id, find_size)?) {
                     Some(size_bytes) => {
-                        // Its range may hold zeros, which a client that has cached the footer would decode.
+                        // The cache may still hold its bytes.
                         let floor_ms = info.purge.as_ref().map_or(0, |it| it.upload_floor_ms);
                         pennon_core::ensure!(
                             !matches!(location, FileLocation::Shared { object_id, .. } if object_id.get_timestamp_ms() < floor_ms),

@@ -7,7 +7,6 @@ use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     DataFile, Deletions, FileId, FileLocation, Fragment, FragmentId, Result, TableState, Version,
-    ensure,
     layout::{FileNamer, get_object_key},
     manifest_fence::read_timestamp_ms,
 };
@@ -217,14 +216,9 @@ impl ExportWriter {
             }
             Contents::SharedFile(file, _) => {
                 let (object_key, offset) = get_object_key(location, &file);
-                let range = offset..offset + file.size_bytes;
-                let data = store.get_range(&object_key, range, self.directory.priority).await?;
-                ensure!(
-                    data.len() as u64 == file.size_bytes,
-                    Internal,
-                    "{object_key:?} is truncated"
-                );
-                (data, 1)
+                let (file_range, range) = (offset..offset + file.size_bytes, 0..file.size_bytes);
+                let priority = self.directory.priority;
+                (store.get_file_range(&object_key, file_range, range, priority).await?, 1)
             }
         };
         store.put(&key, data, self.directory.priority).await.map(|()| read_count)

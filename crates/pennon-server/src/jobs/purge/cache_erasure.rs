@@ -3,7 +3,7 @@
 //! A file in the node's directory holds the last purge that the disk has followed, so a node that was
 //! down erases before it serves.
 
-use std::{collections::HashSet, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::HashSet, path::PathBuf, sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}}, time::Duration};
 
 use imbl::ordmap::DiffItem;
 use pennon_core::{
@@ -15,6 +15,8 @@ use super::nodes::POLL_INTERVAL;
 use crate::{CacheConfig, pages::FragmentPages, tables::TableRegistry};
 
 const FILE_NAME: &str = "last-purge";
+/// Release 2dfe3a81 wrote none. It may have copied the zeros of an erased file into the pages of a merge.
+const RECORD_PREFIX: &str = "2 ";
 const JOB_NAME: &str = "cache erasure";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The maintenance of histories runs once a second.
@@ -28,6 +30,8 @@ pub struct CacheEraser {
     path: Option<PathBuf>,
     /// The [`ClusterMetadata::last_purge_ms`] of the last erasure. It is locked during one.
     erased_purge_ms: tokio::sync::Mutex<u64>,
+    /// Whether the disk is known to have only correct pages of the purged tables' live rows.
+    has_verified_pages: AtomicBool,
 }
 
 impl CacheEraser {
@@ -37,9 +41,10 @@ impl CacheEraser {
         let path = has_disk.then(|| config.data_dir.join(FILE_NAME));
         // A file that is lost or torn only causes another erasure.
         let text = path.as_ref().and_then(|path| std::fs::read_to_string(path).ok());
-        let time_ms = text.and_then(|text| text.parse().ok()).unwrap_or(0);
+        let time_ms = text.and_then(|text| text.strip_prefix(RECORD_PREFIX)?.parse().ok());
+        let (has_verified_pages, time_ms) = (time_ms.is_some().into(), time_ms.unwrap_or(0));
         *tables.unconfirmed_purge_ms.lock() = has_disk.then_some(time_ms);
-        Arc::new(Self { tables, path, erased_purge_ms: time_ms.into() })
+        Arc::new(Self { tables, path, erased_purge_ms: time_ms.into(), has_verified_pages })
     }
 
     /// Returns once it has succeeded.
@@ -51,6 +56,7 @@ impl CacheEraser {
                 sleep(RETRY_DELAY).await;
             }
         }
+        self.has_verified_pages.store(true, Relaxed);
         *self.tables.unconfirmed_purge_ms.lock() = None;
     }
 
@@ -124,6 +130,7 @@ impl CacheEraser {
         let cached_owners =
             HashSet::<ExtentOwner>::from_iter(keys.iter().map(|key| key.get_owner()));
         let cached_ids = purged_ids.into_iter().filter(|id| cached_owners.contains(&(*id).into()));
+        let cached_ids = cached_ids.filter(|_| self.has_verified_pages.load(Relaxed));
         for table_id in Vec::from_iter(cached_ids) {
             match self.read_head(table_id).await {
                 Err(error) if error.kind == ErrorKind::TableNotFound => {}
@@ -134,9 +141,12 @@ impl CacheEraser {
         run_blocking(move || cache.remove_all(&keys)).await?;
         pages.cache.erase_free_space().await?;
 
-        if let Some(path) = &self.path {
-            let result = tokio::fs::write(path, metadata.last_purge_ms.to_string()).await;
-            result.map_err(|cause| error!(Internal, "cannot write {}: {cause}", path.display()))?;
+        // Without the record, as on a full disk, the next start erases again.
+        if let Some(path) = &self.path
+            && let Err(cause) =
+                tokio::fs::write(path, format!("{RECORD_PREFIX}{}", metadata.last_purge_ms)).await
+        {
+            tracing::warn!(%cause, path = %path.display(), "cannot record the cache erasure");
         }
         *erased_purge_ms = metadata.last_purge_ms;
         Ok(())
