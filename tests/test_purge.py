@@ -301,13 +301,30 @@ def test_interrupted_purge_is_repeated_and_returning_nodes_erase_their_disks(own
     for node in [primary, leader]:
         stop_node(node, signal.SIGKILL)
 
-    assert table.purge().down_node_ids == [leader["id"], primary["id"]]
+    with pytest.raises(
+        pennon.UnavailableError, match=f"reach node {leader['id']}, {primary['id']},"
+    ):
+        table.purge()
 
     directories = (primary["data_dir"], leader["data_dir"])
     assert [path for path in find_copies(cluster, secret) if not path.startswith(directories)] == []
     with start_node(primary), start_node(leader):
         assert find_copies(cluster, secret) == []
         assert read_rows(table) == sort_rows(kept_rows)
+        assert table.purge().down_node_ids == []
+
+
+def test_repeated_write_keeps_its_row_counts_after_a_purge(cluster, table):
+    native_table = connect(cluster).create_table(table.name, make_rows("a", 5), primary_key="id")
+    transaction_id = cluster.api.post("/v1/transaction-id")["transaction_id"]
+
+    def delete_rows():
+        return table.post("delete", {"predicate": "id < 'a-3'"}, transaction_id=transaction_id)
+
+    reply = delete_rows()
+    native_table.purge()
+    assert reply["num_deleted_rows"] == 3
+    assert delete_rows() == reply
 
 
 def test_purge_covers_earlier_table_ids_and_its_archive_can_be_restored(tmp_path, secret):

@@ -352,7 +352,9 @@ impl TablePlan {
             let last_info = last_info
                 .ok_or_else(|| error!(Internal, "the delta after version {version} is missing"))?;
             version = last_info.version;
-            segments.push(writer.write_deltas(&deltas, infos(), version, last_info.timestamp_ms).await?);
+            segments.push(
+                writer.write_deltas(&deltas, infos(), version, last_info.timestamp_ms).await?,
+            );
         }
         segments.extend(writer.write_segment(&table.history, memory_version).await?);
         Ok(TableUpdate {

@@ -126,9 +126,11 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             let versions = state.get_table(table_id)?.protected_objects.keys();
             QueryResult::UnfinishedExports(versions.copied().collect())
         }
-        Query::PurgeCheck { table_id } => QueryResult::PurgeCheck(
-            context.replica.state.lock().check_purge(table_id, Version(u64::MAX))?,
-        ),
+        Query::PurgeCheck { table_id } => {
+            let state = context.replica.clone_state();
+            state.check_purge(table_id, Version(u64::MAX))?;
+            QueryResult::PurgeCheck(state.check_earlier_tables_deleted(table_id)?)
+        }
         Query::PurgeProgress { table_id } => {
             QueryResult::PurgeProgress(Box::pin(read_purge_progress(context, table_id)).await?)
         }
@@ -228,6 +230,10 @@ async fn count_deleted_rows(
         let removed_table = state.removed_tables.get(&table_id).map(|removed| &removed.table);
         state.tables.get(&table_id).or(removed_table).cloned()
     };
+    let purge = table.as_ref().and_then(|table| table.purge.as_ref());
+    if let Some((_, row_count)) = purge.and_then(|record| record.deleted_row_counts.get(&version)) {
+        return Ok(*row_count);
+    }
     let delta = match table.filter(|it| (Version::FIRST..=it.get_version()).contains(&version)) {
         Some(table) => context.archive.load_delta(&table, version).await?,
         None => None,

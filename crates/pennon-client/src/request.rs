@@ -19,7 +19,7 @@ use std::{
 use bytes::Bytes;
 use futures::FutureExt;
 use pennon_core::{Error, ErrorKind, NodeId, Result, TransactionId, error};
-use pennon_proto::service::method;
+use pennon_proto::{admin::INCOMPLETE_PURGE_TEXT, service::method};
 use pennon_transport::{Health, decode_message, encode_message};
 use serde::{Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
@@ -452,7 +452,7 @@ impl<'a> Request<'a> {
         if attempts.pending.iter().any(|attempt| attempt.call.node.is_healthy()) {
             return Ok(true);
         }
-        if error.is_transaction_forgotten() {
+        if error.is_transaction_forgotten() || error.message.starts_with(INCOMPLETE_PURGE_TEXT) {
             return Err(error.clone());
         }
         if is_overloaded && is_fetch && !error.is_from_restart() {

@@ -90,7 +90,8 @@ impl Table {
     }
 
     /// Returns once the rows that were deleted or overwritten before the call are gone from the store and
-    /// from every running node. It gives up all earlier versions, and needs the admin permission.
+    /// from every node. It gives up all earlier versions, and needs the admin permission. It fails with
+    /// `Unavailable` if a node is unreachable.
     ///
     /// It may take long, and has no timeout of its own. After an error or a cancellation, call it again.
     pub async fn purge(&self) -> Result<PurgeReport> {

@@ -79,9 +79,12 @@ pub struct PurgeReport {
     pub first_retained_version: pennon_core::Version,
     /// The first and the last of the versions that were readable before the call and no longer are.
     pub expired_versions: Option<(pennon_core::Version, pennon_core::Version)>,
-    /// The cache and catalog nodes that are down. Each erases its disk when it returns.
+    /// The cache nodes that were cut off from the catalog. They have closed the table and erased its pages.
     pub down_node_ids: Vec<NodeId>,
 }
+
+/// The start of the message of a purge that has missed a node. Only a new call can complete it.
+pub const INCOMPLETE_PURGE_TEXT: &str = "the purge is incomplete";
 
 /// Background work of a cache node that keeps failing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

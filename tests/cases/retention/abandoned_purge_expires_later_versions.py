@@ -1,9 +1,10 @@
-"""The node that runs a purge is paused, so the same call starts it on the next primary and returns.
+"""The node that runs a purge is paused, so the same call starts it on the next primary and ends.
 The first node resumes, finishes its own run, and gives up the versions that have followed the call.
 
 With --control that node is killed instead.
 """
 
+import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -25,7 +26,8 @@ with start_cluster() as cluster, ThreadPoolExecutor() as executor:
     purge = executor.submit(table.purge)
     require_condition(lambda: has_logged("start_purge"), "the primary runs the purge")
     cluster.send_signal(signal.SIGKILL if IS_CONTROL else signal.SIGSTOP, primary)
-    expected_version = purge.result().first_retained_version
+    # The call fails in the end, since it has missed that node.
+    expected_version = int(re.search(r"the versions before (\d+)", str(purge.exception()))[1])
     table.append([{"id": 3}])
     cluster.send_signal(signal.SIGCONT, primary)
     wait_until(lambda: has_logged("purge_table"), 20)

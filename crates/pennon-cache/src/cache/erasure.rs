@@ -8,6 +8,19 @@ use super::PageCache;
 use crate::{ExtentKey, ram::EntryId};
 
 impl PageCache {
+    /// Returns once the running loads of the extents that `is_selected` accepts have inserted them.
+    pub async fn wait_for_loads(&self, is_selected: impl Fn(ExtentKey) -> bool) {
+        let loads = {
+            let loads = self.loads.lock();
+            Vec::from_iter(
+                loads.iter().filter(|it| is_selected(it.0.get_key())).map(|it| it.1.clone()),
+            )
+        };
+        for load in loads {
+            drop(load.await);
+        }
+    }
+
     /// The extents that `is_selected` accepts, of which either tier holds a record. It blocks for time
     /// proportional to the number of entries.
     pub fn list_keys(&self, is_selected: impl Fn(ExtentKey) -> bool) -> HashSet<ExtentKey> {
@@ -22,7 +35,9 @@ impl PageCache {
     /// It blocks as [`Self::list_keys`] does.
     pub fn remove_all(&self, keys: &HashSet<ExtentKey>) {
         for &key in keys {
-            *self.revisions.lock_revision(key) += 1;
+            // A promotion that read the new revision before the removal would restore the extent.
+            let mut revision = self.revisions.lock_revision(key);
+            *revision += 1;
             if let Some(disk) = &self.disk {
                 disk.remove_extent(key);
             }

@@ -211,6 +211,18 @@ async fn concurrent_misses_share_a_load_that_survives_its_first_caller() {
 }
 
 #[tokio::test]
+async fn erasure_waits_for_the_selected_loads() {
+    let (cache, key) = (open_cache(64 * MIB).await, get_key(1));
+    let (sender, receiver) = oneshot::channel();
+    let load = cache.get_or_load(key, Normal, || receiver.map(Result::unwrap));
+    assert!(load.now_or_never().is_none());
+    assert!(cache.wait_for_loads(|it| it != key).now_or_never().is_some());
+    let finish_load = async { sender.send(Ok(generate_extent(1, 3))) };
+    let _ = tokio::join!(biased; cache.wait_for_loads(|it| it == key), finish_load);
+    assert!(cache.contains(key));
+}
+
+#[tokio::test]
 async fn earlier_load_cannot_report_that_a_recent_source_is_absent() {
     let (cache, key) = (open_cache(64 * MIB).await, get_key(1));
     let (sender, receiver) = oneshot::channel();

@@ -17,6 +17,7 @@ pub(super) struct DirectoryEntry {
     pub keys: Vec<String>,
     pub first_modified_at_ms: u64,
     pub last_modified_at_ms: u64,
+    pub size_bytes: u64,
 }
 
 pub(super) struct Directory {
@@ -34,10 +35,12 @@ impl Directory {
                     keys: Vec::new(),
                     first_modified_at_ms: u64::MAX,
                     last_modified_at_ms: 0,
+                    size_bytes: 0,
                 },
             );
             entry.first_modified_at_ms = entry.first_modified_at_ms.min(info.modified_at_ms);
             entry.last_modified_at_ms = entry.last_modified_at_ms.max(info.modified_at_ms);
+            entry.size_bytes += info.size_bytes;
             entry.keys.push(info.key);
         }
         Ok(Self { entries })

@@ -128,6 +128,10 @@ impl CatalogState {
                 }
                 self.check_new_table_name(new_name)?;
                 self.update_table_info(*table_id, |info| info.name = new_name.clone());
+                if self.get_cluster_version() >= pennon_core::stored_format::FormatVersion::V7 {
+                    // An earlier table may have had the new name.
+                    self.reset_purge_scan(*table_id);
+                }
             }
             Command::CreateTag { table_id, tag, version } => {
                 check_name("tag", tag)?;

@@ -52,6 +52,9 @@ impl CatalogState {
             self.archive.needs_directory = true;
             self.distrust_earlier_names();
         }
+        if previous_version < FormatVersion::V7 && version >= FormatVersion::V7 {
+            self.migrate_purge_scans();
+        }
     }
 
     /// The version in which the node writes. A record, a field or a rule that a later version adds

@@ -5,14 +5,15 @@
 //! and a write by the epoch of its files. A rollback holds a lease. The first retained version is
 //! exported, and therefore archived, so no restore continues from an earlier one.
 
+use imbl::OrdMap;
 use pennon_core::{
     CompactionIntent, Delta, Error, FileLocation, PurgeState, Result, TableId, TableInfo, Version,
-    ensure, error, stored_format::FormatVersion,
+    ensure, error, layout, stored_format::FormatVersion,
 };
 use pennon_proto::catalog::{LeaseKind, MetadataChange};
 use serde::{Deserialize, Serialize};
 
-use super::{CatalogState, TableRecord};
+use super::{CatalogState, Floors, TableRecord};
 
 /// Of a table whose purge has ever started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,9 +32,18 @@ pub(crate) struct PurgeRecord {
     /// Whether a cache node was down during the last purge, and may yet finish an old upload.
     #[serde(default)]
     has_missed_node: bool,
+    /// The commit time and the deleted rows of each recent version that was given up, for the repeat of its write.
+    #[serde(default)]
+    pub deleted_row_counts: OrdMap<Version, (u64, usize)>,
 }
 
 impl PurgeRecord {
+    pub(super) fn has_expired_row_counts(&self, floors: &Floors) -> bool {
+        self.deleted_row_counts
+            .get_max()
+            .is_some_and(|(_, (time_ms, _))| *time_ms < floors.transaction_ms)
+    }
+
     pub(super) fn record_delta(&mut self, delta: &Delta) {
         if delta.is_table_level() && !delta.change.added_fragments.is_empty() {
             self.replacement_version = delta.version;
@@ -68,6 +78,56 @@ impl CatalogState {
         Ok(())
     }
 
+    /// Fails while an earlier table of the same name has its files, and so perhaps the same rows.
+    pub fn check_earlier_tables_deleted(&self, table_id: TableId) -> Result<()> {
+        let name = &self.get_table_info(table_id)?.name;
+        let dropped_tables = self.iter_dropped_tables().map(|(dropped, _)| dropped);
+        let earlier_tables = dropped_tables.filter(|dropped| dropped.info.name == *name);
+        let Some(earlier) = earlier_tables.max_by_key(|dropped| dropped.expires_at_ms) else {
+            return Ok(());
+        };
+        let deleted_at_ms = earlier.expires_at_ms.saturating_add(self.floors.cleanup_delay_ms);
+        let remaining_s = deleted_at_ms.saturating_sub(self.floors.clock_ms).div_ceil(1000);
+        let remedy = match self.floors.clock_ms < earlier.expires_at_ms {
+            true => {
+                ". To delete it sooner, rename this table, undrop the earlier one with its table_id, set its retention to 0, drop it, and rename this table back"
+            }
+            false => "",
+        };
+        Err(error!(
+            InvalidInput,
+            "the dropped or overwritten table {name} with table_id {} may hold the same rows; repeat the purge after its final deletion, in about {remaining_s} s{remedy}",
+            earlier.info.id
+        ))
+    }
+
+    /// Whether the store may hold rows of the table, or of an earlier one of its name, under another id
+    /// or location, or from before it was added. A restore gives a table another id and time.
+    pub fn has_earlier_identity(&self, info: &TableInfo) -> bool {
+        !layout::has_default_location(info) || self.may_reuse_name(info.id)
+    }
+
+    pub fn may_reuse_name(&self, table_id: TableId) -> bool {
+        self.metadata.former_head_versions.contains_key(&table_id)
+    }
+
+    /// Makes the table's next purge scan the whole store again.
+    pub(super) fn reset_purge_scan(&mut self, table_id: TableId) {
+        if self.tables.get(&table_id).is_some_and(|table| table.purge.is_some())
+            && let Ok(table) = self.get_table_mut(table_id)
+        {
+            table.purge.iter_mut().for_each(|record| record.scanned_until_ms = 0);
+        }
+    }
+
+    /// The purges of format version 6 skipped some objects of the tables with an earlier identity.
+    pub(super) fn migrate_purge_scans(&mut self) {
+        let infos = self.metadata.tables.values().filter(|info| self.has_earlier_identity(info));
+        for table_id in Vec::from_iter(infos.map(|info| info.id)) {
+            self.reset_purge_scan(table_id);
+        }
+    }
+
     pub(super) fn start_purge(
         &mut self,
         table_id: TableId,
@@ -92,7 +152,8 @@ impl CatalogState {
         upload_floor_ms: u64,
     ) -> Result<()> {
         self.check_purge(table_id, first_version)?;
-        let keeps_archived_versions = self.get_cluster_version() >= FormatVersion::V7;
+        let is_version_7 = self.get_cluster_version() >= FormatVersion::V7;
+        let transaction_floor_ms = self.floors.transaction_ms;
         let table = self.get_table_mut(table_id)?;
         let status = table.get_status();
         let record = table.purge.as_mut().filter(|it| it.upload_floor_ms >= upload_floor_ms);
@@ -110,8 +171,20 @@ impl CatalogState {
             "version {first_version} is not exported"
         );
         record.error = None;
+        if is_version_7 {
+            let deltas = table.history.iter_deltas_after(Version(0));
+            let counts =
+                deltas.map(|it| (it.version, (it.timestamp_ms, it.change.deleted_rows.len())));
+            let counts = record
+                .deleted_row_counts
+                .clone()
+                .into_iter()
+                .chain(counts.take_while(|it| it.0 < first_version));
+            record.deleted_row_counts =
+                counts.filter(|(_, (time_ms, _))| *time_ms >= transaction_floor_ms).collect();
+        }
         table.expire_versions_before(first_version);
-        let retained_version = match keeps_archived_versions {
+        let retained_version = match is_version_7 {
             true => first_version,
             false => table.history.get_oldest_version(),
         };

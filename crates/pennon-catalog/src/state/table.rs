@@ -360,6 +360,7 @@ impl TableRecord {
         self.find_truncation_version(floors).is_some()
             || self.leases.values().any(|lease| lease.is_expired(floors))
             || !self.list_unnamed_pins(info).is_empty()
+            || self.purge.as_ref().is_some_and(|it| it.has_expired_row_counts(floors))
             || self.garbage.has_orphan_marks()
             || self.garbage.marks.has_expired_marks(floors)
     }
@@ -399,6 +400,9 @@ impl TableRecord {
             } else {
                 self.pins.insert(version, pin.into());
             }
+        }
+        if let Some(record) = self.purge.as_mut().filter(|it| it.has_expired_row_counts(floors)) {
+            record.deleted_row_counts = OrdMap::new();
         }
         self.garbage.expire_orphan_marks(floors.upload_ms);
         self.garbage.marks.remove_expired_marks(floors);

@@ -63,7 +63,9 @@ impl KeyDirectories {
 
     /// Nothing reads the cached list while the node runs, so the cache evicts it in time.
     pub fn load_cached_list(&self, cache: &PageCache, table_id: TableId) {
-        let list = self.0.lock().list.clone().filter(|list| !list.is_empty());
+        // The lock keeps the insert from following a removal of the list.
+        let state = self.0.lock();
+        let list = state.list.clone().filter(|list| !list.is_empty());
         if let Some(list) = list.filter(|_| !cache.contains(KeyDirectory::get_list_key(table_id))) {
             cache.insert(
                 KeyDirectory::get_list_key(table_id),
@@ -163,6 +165,12 @@ impl KeyDirectories {
             remove_pages(cache, &list);
             cache.remove(KeyDirectory::get_list_key(table_id));
         }
+    }
+
+    /// As [`Self::clear`], and makes a rebuild due.
+    pub fn invalidate(&self, cache: &PageCache, table_id: TableId) {
+        self.clear(cache, table_id);
+        self.0.lock().rebuild_at = Some(Instant::now());
     }
 
     pub fn get_size_bytes(&self) -> usize {

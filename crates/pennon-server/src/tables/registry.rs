@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use futures::FutureExt;
 use pennon_catalog_client::FeedSink;
 use pennon_core::{Delta, Error, Result, TableHistory, TableId, TableState, error};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
     Table,
@@ -26,6 +26,7 @@ use crate::{
 const SHARD_COUNT: usize = 256;
 /// A subscription is repeated if the table was closed at the same time.
 const MAX_SUBSCRIBE_ATTEMPT_COUNT: usize = 4;
+const BARRIER_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(100);
 /// A node keeps one unpacked table waiting for its subscription for each this much of its memory.
 const MEMORY_BYTES_PER_PENDING_TABLE: u64 = 1 << 20;
 
@@ -48,6 +49,8 @@ pub struct TableRegistry {
     commit_listener: CommitListener,
     /// From the start of the node until it has erased what it missed: the last purge that it has followed.
     pub(crate) unconfirmed_purge_ms: parking_lot::Mutex<Option<u64>>,
+    /// When a purge last closed a table while the node was cut off from the catalog.
+    isolated_purge_at: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl TableRegistry {
@@ -76,6 +79,7 @@ impl TableRegistry {
             schema_cache,
             commit_listener,
             unconfirmed_purge_ms: Default::default(),
+            isolated_purge_at: Default::default(),
         })
     }
 
@@ -144,6 +148,11 @@ impl TableRegistry {
                 self.unconfirmed_purge_ms.lock().is_none_or(|time_ms| time_ms == last_purge_ms),
                 Unavailable,
                 "the node is erasing the rows that were purged while it was down"
+            );
+            pennon_core::ensure!(
+                !self.is_isolated_since_purge(),
+                Unavailable,
+                "the node has not reached the catalog since a purge, and opens no table until it does"
             );
             match (attempt_index == 0).then(|| self.unpack_table(table_id)).flatten() {
                 Some(unpacked) => self.resume_subscription(&unpacked).await?,
@@ -219,6 +228,34 @@ impl TableRegistry {
             }
             is_current
         });
+    }
+
+    /// Forgets every version of a table whose purge this node cannot follow through the catalog.
+    pub(crate) fn close_purged_table(self: &Arc<Self>, table_id: TableId) {
+        let (was_isolated, registry) = (self.is_isolated_since_purge(), self.clone());
+        *self.isolated_purge_at.lock() = Some(Instant::now());
+        if !was_isolated {
+            // An idle node passes a barrier only every few seconds.
+            self.runtime.background.spawn(async move {
+                while registry.is_isolated_since_purge() {
+                    let _ = registry.cluster.catalog.pass_read_barrier().await;
+                    tokio::time::sleep(BARRIER_RETRY_DELAY).await;
+                }
+            });
+        }
+        self.closed_tables.remove_table(table_id);
+        self.get_table(table_id).inspect(|table| self.close_table(table));
+    }
+
+    fn is_isolated_since_purge(&self) -> bool {
+        *self.isolated_purge_at.lock() > self.cluster.catalog.get_last_barrier_sent_at()
+    }
+
+    /// Removes the table's key directories, whose bounds may be purged keys. The next check builds new ones.
+    pub(crate) async fn erase_key_directories(&self, table: &Table) {
+        // A running build may have read the runs of purged fragments.
+        let _build_guard = self.key_budget.directory_build_lock.lock().await;
+        table.keys.directories.invalidate(&self.pages.cache, table.get_id());
     }
 
     /// Runs a task that the table's readers wait for. If it panics, the table is subscribed again.

@@ -9,9 +9,10 @@ mod table_directory;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use pennon_core::{Error, PurgeState, Result, TableId, TableInfo, error};
+use pennon_core::{Error, PurgeState, Result, TableId, TableInfo, ensure, error};
 use pennon_store::{ObjectInfo, Priority};
 
+use self::table_directory::build_unknown_file_error;
 use super::Cleaner;
 use crate::{
     leader_handle::LeaderHandle,
@@ -30,14 +31,16 @@ struct PendingPurge {
     state: PurgeState,
     info: Arc<TableInfo>,
     table: Arc<TableRecord>,
+    /// See [`CatalogState::has_earlier_identity`].
+    has_earlier_identity: bool,
+    /// Nothing records the location of a deleted table, so the purge then erases the files of all of them.
+    may_reuse_name: bool,
 }
 
 impl PendingPurge {
     /// No shared object or archive object from before this time holds anything to erase.
     fn get_scan_start_ms(&self) -> u64 {
-        // A restore changes the time at which a table was added, and its id.
-        let is_original = pennon_core::layout::has_default_location(&self.info);
-        let added_at_ms = if is_original { self.table.added_at_ms } else { 0 };
+        let added_at_ms = if self.has_earlier_identity { 0 } else { self.table.added_at_ms };
         let scanned_until_ms = self.table.purge.as_ref().map_or(0, |it| it.scanned_until_ms);
         added_at_ms.saturating_sub(EPOCH_MARGIN_MS).max(scanned_until_ms)
     }
@@ -82,6 +85,18 @@ impl Cleaner<'_> {
         (!state.pending_purges.is_empty()).then(|| state.clone())
     }
 
+    /// A state that lacks only the tables that have been forgotten. After a forced admission it may lack
+    /// any, until each has got its new id.
+    fn clone_complete_state(&self, purges: &[&PendingPurge]) -> Result<CatalogState> {
+        let state = self.leader.context.replica.clone_state();
+        ensure!(
+            purges.iter().all(|it| state.tables.contains_key(&it.info.id)),
+            Unavailable,
+            "a table was removed during its purge"
+        );
+        state.check_not_restoring().map(|()| state)
+    }
+
     async fn erase_purged_data(
         &self,
         purges: &[PendingPurge],
@@ -94,13 +109,18 @@ impl Cleaner<'_> {
         let mut checked_purges = Vec::new();
         for purge in purges {
             match self.erase_directory(purge).await {
-                Ok(()) => checked_purges.push(purge),
+                Ok(unknown_key) => {
+                    checked_purges.push(purge);
+                    failures.extend(
+                        unknown_key.map(|key| (purge.info.id, build_unknown_file_error(&key))),
+                    );
+                }
                 Err(error) => drop(failures.insert(purge.info.id, error)),
             }
         }
         let (shared_failures, ()) = tokio::try_join!(
             self.erase_shared_files(&checked_purges),
-            archive_blocks::erase_archive_blocks(self.leader, &checked_purges),
+            self.erase_archive_blocks(&checked_purges),
         )?;
         failures.extend(shared_failures);
         Ok(())
@@ -113,9 +133,13 @@ fn list_ready_purges(state: &CatalogState) -> (Vec<PendingPurge>, Failures) {
     for (&table_id, &purge) in &state.pending_purges {
         match state.tables.get(&table_id).zip(state.metadata.tables.get(&table_id)) {
             Some((table, _)) if table.needs_new_archive() => {}
-            Some((table, info)) => {
-                purges.push(PendingPurge { state: purge, info: info.clone(), table: table.clone() })
-            }
+            Some((table, info)) => purges.push(PendingPurge {
+                state: purge,
+                info: info.clone(),
+                table: table.clone(),
+                has_earlier_identity: state.has_earlier_identity(info),
+                may_reuse_name: state.may_reuse_name(table_id),
+            }),
             None => drop(failures.insert(
                 table_id,
                 error!(TableNotFound, "table {table_id} was removed during its purge"),
@@ -123,6 +147,12 @@ fn list_ready_purges(state: &CatalogState) -> (Vec<PendingPurge>, Failures) {
         }
     }
     (purges, failures)
+}
+
+/// The id and the location of each table that may still need its files.
+fn iter_table_locations(state: &CatalogState) -> impl Iterator<Item = (TableId, &str)> {
+    let live_tables = state.metadata.tables.iter().map(|(id, info)| (*id, &*info.location));
+    live_tables.chain(state.removed_tables.iter().map(|(id, removed)| (*id, &*removed.location)))
 }
 
 /// The next page of a listing, which is empty at its end.

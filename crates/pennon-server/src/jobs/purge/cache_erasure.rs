@@ -3,7 +3,15 @@
 //! A file in the node's directory holds the last purge that the disk has followed, so a node that was
 //! down erases before it serves.
 
-use std::{collections::HashSet, path::PathBuf, sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}}, time::Duration};
+use std::{
+    collections::HashSet,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use imbl::ordmap::DiffItem;
 use pennon_core::{
@@ -100,7 +108,7 @@ impl CacheEraser {
 
     /// Erases `table_id`, and the tables that were purged since the last call.
     pub(super) async fn erase_pages(&self, table_id: Option<TableId>) -> Result<()> {
-        let TableRegistry { cluster, runtime, pages, .. } = &*self.tables;
+        let TableRegistry { cluster, runtime, .. } = &*self.tables;
         let mut erased_purge_ms = self.erased_purge_ms.lock().await;
         cluster.catalog.pass_read_barrier().await?;
         let metadata = self.get_metadata();
@@ -116,20 +124,12 @@ impl CacheEraser {
             self.forget_purged_versions(table_id, &metadata).await?;
         }
 
-        let (cache, listed_metadata, listed_ids) =
-            (pages.cache.clone(), metadata.clone(), purged_ids.clone());
-        let mut keys = run_blocking(move || {
-            // The pages of a table that was dropped, or has got another id in a restore, may be purged ones.
-            let mut kept_owners: HashSet<ExtentOwner> =
-                listed_metadata.tables.keys().map(|id| (*id).into()).collect();
-            listed_ids.iter().for_each(|id| _ = kept_owners.remove(&(*id).into()));
-            cache.list_keys(|key| !kept_owners.contains(&key.get_owner()))
-        })
-        .await?;
+        let mut keys = self.list_purged_keys(&metadata, &purged_ids).await?;
         let _memory = runtime.memory.track(keys.len() * LISTED_KEY_BYTES);
         let cached_owners =
             HashSet::<ExtentOwner>::from_iter(keys.iter().map(|key| key.get_owner()));
-        let cached_ids = purged_ids.into_iter().filter(|id| cached_owners.contains(&(*id).into()));
+        let cached_ids =
+            purged_ids.iter().copied().filter(|id| cached_owners.contains(&(*id).into()));
         let cached_ids = cached_ids.filter(|_| self.has_verified_pages.load(Relaxed));
         for table_id in Vec::from_iter(cached_ids) {
             match self.read_head(table_id).await {
@@ -137,9 +137,7 @@ impl CacheEraser {
                 head => self.keep_live_pages(&head?, &mut keys),
             }
         }
-        let cache = pages.cache.clone();
-        run_blocking(move || cache.remove_all(&keys)).await?;
-        pages.cache.erase_free_space().await?;
+        self.erase_keys(keys, &purged_ids).await?;
 
         // Without the record, as on a full disk, the next start erases again.
         if let Some(path) = &self.path
@@ -150,6 +148,45 @@ impl CacheEraser {
         }
         *erased_purge_ms = metadata.last_purge_ms;
         Ok(())
+    }
+
+    /// Erases every page of a closed table. It needs no catalog.
+    pub(super) async fn erase_closed_table(&self, table_id: TableId) -> Result<()> {
+        let _guard = self.erased_purge_ms.lock().await;
+        let keys = self.list_purged_keys(&self.get_metadata(), &[table_id]).await?;
+        let _memory = self.tables.runtime.memory.track(keys.len() * LISTED_KEY_BYTES);
+        self.erase_keys(keys, &[table_id]).await
+    }
+
+    /// The cached extents of `purged_ids`, and of the tables that were dropped or have got another id in a restore.
+    async fn list_purged_keys(
+        &self,
+        metadata: &Arc<ClusterMetadata>,
+        purged_ids: &[TableId],
+    ) -> Result<HashSet<ExtentKey>> {
+        let (cache, metadata) = (self.tables.pages.cache.clone(), metadata.clone());
+        let purged_owners =
+            HashSet::<ExtentOwner>::from_iter(purged_ids.iter().map(|id| (*id).into()));
+        // The store may have answered a slow load before its erasure.
+        cache.wait_for_loads(|key| purged_owners.contains(&key.get_owner())).await;
+        run_blocking(move || {
+            let owners = metadata.tables.keys().map(|id| ExtentOwner::from(*id));
+            let kept_owners =
+                HashSet::<_>::from_iter(owners.filter(|it| !purged_owners.contains(it)));
+            cache.list_keys(|key| !kept_owners.contains(&key.get_owner()))
+        })
+        .await
+    }
+
+    async fn erase_keys(&self, keys: HashSet<ExtentKey>, purged_ids: &[TableId]) -> Result<()> {
+        let cache = self.tables.pages.cache.clone();
+        run_blocking(move || cache.remove_all(&keys)).await?;
+        for &table_id in purged_ids {
+            if let Some(table) = self.tables.get_table(table_id) {
+                self.tables.erase_key_directories(&table).await;
+            }
+        }
+        self.tables.pages.cache.erase_free_space().await
     }
 
     /// Afterwards nothing on this node loads or rebuilds a page of such a version.

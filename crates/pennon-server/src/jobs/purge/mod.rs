@@ -49,6 +49,10 @@ enum PurgeMessage {
     WaitForUploads { table_id: TableId, cancels_index_builds: bool },
     /// To `()`.
     EraseCache(TableId),
+    /// As `WaitForUploads`, for a node that is cut off from the catalog. From cluster version 7 on.
+    CloseAndWaitForUploads(TableId),
+    /// As `EraseCache`, for such a node.
+    CloseAndEraseCache(TableId),
 }
 
 struct RunningPurge {
@@ -128,6 +132,15 @@ impl Purger {
             PurgeMessage::EraseCache(table_id) => {
                 let eraser = self.cache_eraser.clone();
                 let erase = async move { eraser.erase_pages(Some(table_id)).await };
+                encode_message(&self.compactor.runtime.background.run(erase).await?)
+            }
+            PurgeMessage::CloseAndWaitForUploads(table_id) => {
+                encode_message(&self.close_and_wait_for_uploads(table_id).await?)
+            }
+            PurgeMessage::CloseAndEraseCache(table_id) => {
+                self.close_table(table_id)?;
+                let eraser = self.cache_eraser.clone();
+                let erase = async move { eraser.erase_closed_table(table_id).await };
                 encode_message(&self.compactor.runtime.background.run(erase).await?)
             }
         }

@@ -1,9 +1,16 @@
 //! The steps of a purge that every cache node takes, and the retries of all steps.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use futures::future::try_join_all;
-use pennon_core::{NodeId, Result, TableId, ensure};
+use futures::future::join_all;
+use pennon_core::{
+    Error, NodeId, Result, TableId, Version, ensure, error, stored_format::FormatVersion,
+};
+use pennon_proto::admin::INCOMPLETE_PURGE_TEXT;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
@@ -45,38 +52,94 @@ pub(super) async fn wait_until(timeout: Duration, condition: impl Fn() -> bool) 
     condition()
 }
 
-pub(super) struct NodeReplies<T> {
-    pub replies: Vec<T>,
-    pub down_node_ids: Vec<NodeId>,
+/// The nodes that have not taken a step of a purge in the ordinary way.
+#[derive(Default)]
+pub(super) struct NodeFaults {
+    /// They were cut off from the catalog, and have closed the table instead.
+    pub isolated_node_ids: BTreeSet<NodeId>,
+    /// They may still hold, serve or upload the purged rows.
+    pub missed_nodes: BTreeMap<NodeId, Error>,
+}
+
+impl NodeFaults {
+    pub fn check_none_missed(&self, first_version: Version) -> Result<()> {
+        let Some((node_id, cause)) = self.missed_nodes.first_key_value() else { return Ok(()) };
+        let node_ids = Vec::from_iter(self.missed_nodes.keys().map(NodeId::to_string)).join(", ");
+        Err(error!(
+            Unavailable,
+            "{INCOMPLETE_PURGE_TEXT}: it could not reach node {node_ids}, which may still hold the rows. It has given up the versions before {first_version}, and erased the rest. Repeat it once each node is back, or is removed with `pennon membership` (node {node_id}: {cause})"
+        ))
+    }
 }
 
 impl Purger {
-    /// Only the catalog decides that a node is down. The failure of any other node fails the purge.
+    /// Sends `request` to each cache node, or `isolated_request` to one that the catalog does not reach.
+    /// Returns the replies, and records the other nodes in `faults`.
     pub(super) async fn send_to_nodes<T: DeserializeOwned>(
         self: &Arc<Self>,
         request: &PurgeMessage,
-    ) -> Result<NodeReplies<T>> {
-        let catalog = &self.cluster.catalog;
+        isolated_request: &PurgeMessage,
+        faults: &mut NodeFaults,
+    ) -> Result<Vec<T>> {
+        let (catalog, missed_nodes) = (&self.cluster.catalog, &faults.missed_nodes);
         let send_to_node = |node_id: NodeId| async move {
             let mut metadata = catalog.watch_metadata();
             let wait_until_down = metadata.wait_for(|it| {
                 it.unreachable_nodes.contains(&node_id) || !it.cache_nodes.contains_key(&node_id)
             });
             let send = || self.send_request(node_id, request.clone(), 2 * JOB_TIMEOUT);
+            let send_with_retries = async {
+                if missed_nodes.contains_key(&node_id) {
+                    send().await
+                } else {
+                    retry_step(send).await
+                }
+            };
             tokio::select! {
                 biased;
-                () = async { drop(wait_until_down.await) }, if node_id != self.cluster.info.id => Ok((node_id, None)),
-                reply = retry_step(send) => reply
-                    .map(|reply| (node_id, Some(reply)))
-                    .map_err(|error| error.add_context(format!("cache node {node_id}"))),
+                () = async { drop(wait_until_down.await) }, if node_id != self.cluster.info.id => {}
+                reply = send_with_retries => return (node_id, false, reply),
             }
+            let reply = match catalog.has_cluster_version(FormatVersion::V7) {
+                true => self.send_request(node_id, isolated_request.clone(), JOB_TIMEOUT).await,
+                false => Err(error!(Unavailable, "the catalog does not reach it")),
+            };
+            (node_id, true, reply)
         };
         let node_ids = catalog.read_metadata(|it| Vec::from_iter(it.cache_nodes.keys().copied()));
-        let results = try_join_all(Vec::from_iter(node_ids.into_iter().map(send_to_node))).await?;
-        Ok(NodeReplies {
-            down_node_ids: results.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect(),
-            replies: results.into_iter().filter_map(|it| it.1).collect(),
-        })
+        let results = join_all(Vec::from_iter(node_ids.into_iter().map(send_to_node))).await;
+        let mut replies = Vec::new();
+        for (node_id, is_isolated, reply) in results {
+            match reply {
+                Ok(reply) => {
+                    replies.push(reply);
+                    faults.isolated_node_ids.extend(is_isolated.then_some(node_id));
+                }
+                Err(error) if is_isolated || error.kind.is_transient() => {
+                    faults.missed_nodes.entry(node_id).or_insert(error);
+                }
+                Err(error) => return Err(error.add_context(format!("cache node {node_id}"))),
+            }
+        }
+        Ok(replies)
+    }
+
+    /// Afterwards this node reads no version of the table until it has reached the catalog.
+    pub(super) fn close_table(&self, table_id: TableId) -> Result<()> {
+        ensure!(
+            self.cluster.catalog.read_metadata(|it| it.tables.contains_key(&table_id)),
+            Unavailable,
+            "it has not heard of table {table_id}, so it may serve an earlier table of that name"
+        );
+        self.compactor.tables.close_purged_table(table_id);
+        Ok(())
+    }
+
+    /// As [`Self::wait_for_uploads`]. A job may be waiting for the catalog, so the timeout is short.
+    pub(super) async fn close_and_wait_for_uploads(&self, table_id: TableId) -> Result<u64> {
+        self.close_table(table_id)?;
+        self.committer.index_queue.cancel_builds(table_id);
+        self.wait_for_tasks(table_id, WRITE_TIMEOUT).await
     }
 
     /// Afterwards no job of this node has read a version from before the call. Returns the catalog time.
@@ -89,14 +152,18 @@ impl Purger {
         if cancels_index_builds {
             self.committer.index_queue.cancel_builds(table_id);
         }
+        self.wait_for_tasks(table_id, JOB_TIMEOUT).await
+    }
+
+    async fn wait_for_tasks(&self, table_id: TableId, job_timeout: Duration) -> Result<u64> {
         let tasks = &self.compactor.runtime.uploading_tasks;
         let have_jobs_ended = tasks.watch_tasks((table_id, UploadingTask::Job));
         wait_until(WRITE_TIMEOUT, tasks.watch_tasks((table_id, UploadingTask::Write))).await;
         let have_puts_ended = self.compactor.writer.shared_uploader.watch_puts();
         ensure!(
-            wait_until(JOB_TIMEOUT, || have_jobs_ended() && have_puts_ended()).await,
+            wait_until(job_timeout, || have_jobs_ended() && have_puts_ended()).await,
             Unavailable,
-            "a merge, an export or an upload has not ended within {JOB_TIMEOUT:?}"
+            "a merge, an export or an upload has not ended within {job_timeout:?}"
         );
         Ok(self.cluster.catalog.get_time_ms())
     }

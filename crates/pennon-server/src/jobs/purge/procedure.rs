@@ -4,7 +4,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pennon_core::{
-    ErrorKind, FileId, FileLocation, Fragment, NodeId, Result, TableId, TableState, Version, ensure,
+    ErrorKind, FileId, FileLocation, Fragment, NodeId, Result, TableId, TableState, Version,
+    ensure, error,
 };
 use pennon_lance::build_empty_commit;
 use pennon_proto::{
@@ -16,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     PurgeMessage, Purger, RunningPurge,
-    nodes::{POLL_INTERVAL, retry_step},
+    nodes::{NodeFaults, POLL_INTERVAL, retry_step},
 };
 use crate::{
     jobs::{compaction::rewrite_files, export::export_table_now, row_ids::assign_row_ids},
@@ -43,9 +44,9 @@ impl Purger {
         let catalog = &self.cluster.catalog;
         let range = VersionRange { after: None, limit: 1, is_descending: false };
         let oldest_versions = retry_step(|| catalog.list_versions(table_id, range)).await?;
-        let (mut attempt_count, mut down_node_ids) = (1, BTreeSet::new());
+        let (mut attempt_count, mut faults) = (1, NodeFaults::default());
         let first_version = loop {
-            match self.give_up_versions(table_id, purge, &mut down_node_ids).await {
+            match self.give_up_versions(table_id, purge, &mut faults).await {
                 Err(error)
                     if error.kind == ErrorKind::Conflict && attempt_count < MAX_ATTEMPT_COUNT =>
                 {
@@ -56,16 +57,23 @@ impl Purger {
         };
         // The periodic archive does the same, later.
         let _ = catalog.execute(Command::Archive).await;
-        down_node_ids.extend(self.wait_for_catalog(table_id, first_version).await?);
+        for node_id in self.wait_for_catalog(table_id, first_version).await? {
+            faults
+                .missed_nodes
+                .insert(node_id, error!(Unavailable, "the catalog node does not answer"));
+        }
         // Until the first round has ended, a node can still copy an old page from another.
-        let request = PurgeMessage::EraseCache(table_id);
-        self.send_to_nodes::<()>(&request).await?;
-        down_node_ids.extend(self.send_to_nodes::<()>(&request).await?.down_node_ids);
+        let (request, isolated_request) =
+            (PurgeMessage::EraseCache(table_id), PurgeMessage::CloseAndEraseCache(table_id));
+        for _ in 0..2 {
+            self.send_to_nodes::<()>(&request, &isolated_request, &mut faults).await?;
+        }
+        faults.check_none_missed(first_version)?;
         let oldest_version = oldest_versions.first().map(|info| info.version);
         Ok(PurgeReport {
             first_retained_version: first_version,
             expired_versions: oldest_version.map(|version| (version, Version(first_version.0 - 1))),
-            down_node_ids: down_node_ids.into_iter().collect(),
+            down_node_ids: faults.isolated_node_ids.into_iter().collect(),
         })
     }
 
@@ -74,7 +82,7 @@ impl Purger {
         self: &Arc<Self>,
         table_id: TableId,
         purge: &RunningPurge,
-        down_node_ids: &mut BTreeSet<NodeId>,
+        faults: &mut NodeFaults,
     ) -> Result<Version> {
         let (catalog, tables) = (&self.cluster.catalog, &self.compactor.tables);
         retry_step(|| catalog.check_purge(table_id)).await?;
@@ -87,11 +95,11 @@ impl Purger {
         retry_step(|| assign_row_ids(&self.cluster, &self.committer, table)).await?;
 
         // Whatever has read an earlier version names its files before the floor.
-        let upload_floor_ms = self.drain_uploads(table_id, true, down_node_ids).await?
-            + EPOCH_MARGIN.as_millis() as u64;
+        let upload_floor_ms =
+            self.drain_uploads(table_id, true, faults).await? + EPOCH_MARGIN.as_millis() as u64;
         sleep(2 * EPOCH_MARGIN).await;
         // The writes in flight commit before the floor would refuse them.
-        self.drain_uploads(table_id, false, down_node_ids).await?;
+        self.drain_uploads(table_id, false, faults).await?;
         retry_step(|| {
             catalog.execute(Command::StartPurge { table_id, start_version, upload_floor_ms })
         })
@@ -113,7 +121,7 @@ impl Purger {
         let grace_end = Instant::now() + GRACE_PERIOD;
         retry_step(|| self.export_version(table_id, first_version)).await?;
         // An earlier export may still be copying files.
-        self.drain_uploads(table_id, false, down_node_ids).await?;
+        self.drain_uploads(table_id, false, faults).await?;
         // The client may have moved to another node, whose report calls the later versions retained. The
         // polls that a pause of this node has delayed arrive before the grace period ends.
         while *purge.polled_at.lock() < grace_end.into_std() {
@@ -135,13 +143,13 @@ impl Purger {
         self: &Arc<Self>,
         table_id: TableId,
         cancels_index_builds: bool,
-        down_node_ids: &mut BTreeSet<NodeId>,
+        faults: &mut NodeFaults,
     ) -> Result<u64> {
         let request = PurgeMessage::WaitForUploads { table_id, cancels_index_builds };
-        let nodes = self.send_to_nodes::<u64>(&request).await?;
-        // Such a node may finish an old upload after the scan, although it is back by the end.
-        down_node_ids.extend(nodes.down_node_ids);
-        Ok(nodes.replies.into_iter().fold(self.cluster.catalog.get_time_ms(), u64::max))
+        let isolated_request = PurgeMessage::CloseAndWaitForUploads(table_id);
+        // A node that is missed here may finish an old upload after the scan, although it is back by the end.
+        let times_ms = self.send_to_nodes::<u64>(&request, &isolated_request, faults).await?;
+        Ok(times_ms.into_iter().fold(self.cluster.catalog.get_time_ms(), u64::max))
     }
 
     async fn export_version(&self, table_id: TableId, version: Version) -> Result<()> {
@@ -155,7 +163,7 @@ impl Purger {
         match result {
             Err(error) if error.kind != ErrorKind::AlreadyExists => Err(error),
             // Another export has written the manifest, which the next attempt records.
-            _ => Err(pennon_core::error!(Unavailable, "version {version} is not exported")),
+            _ => Err(error!(Unavailable, "version {version} is not exported")),
         }
     }
 

@@ -1,0 +1,14 @@
+# A purge skipped objects from before a restore
+
+Found by a model that tested the system.
+
+**Symptom.** After a restore, a purge succeeded although archive blocks held the deleted keys, or a shared object of 37f4610 held the row.
+
+**Cause.** It found a table's earlier ids in `first_table_id`, which is archived only for registered tables, and in trailers, which cleanup deletes. It took the time of the restore for the table's creation.
+
+**Fix.** A table away from its default location counts as older than every object. An archived id with no known location is resolved by reachability: its blocks are zeroed
+unless some table's archive refers to them. A list of earlier ids was rejected, because 2dfe3a81 has recorded none. The upgrade to cluster version 7 makes the next purge of such a table scan everything again.
+
+**Tests.** `purge_after_restore_skips_archive_blocks`, with two restores, and `purge_after_restore_skips_old_shared_objects`.
+
+**Cost.** Any shared object of 37f4610 now fails the purge of a registered table, since that table may have been deregistered before. Trailers are read twice for such tables.
