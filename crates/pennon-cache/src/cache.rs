@@ -19,7 +19,8 @@ use pennon_core::{Result, ensure, error};
 
 use self::admission::AdmissionFilter;
 use self::inserts::Revisions;
-use self::loads::Load;
+pub use self::loads::LoadKind;
+use self::loads::{Load, LoadId};
 use self::promotion::{Promotions, run_promotions};
 pub use self::record_reads::{DiskRead, RecordLookup};
 use crate::disk::{DiskTier, ReadPriority};
@@ -43,7 +44,7 @@ pub struct PageCache {
     admission_filter: AdmissionFilter,
     promotions: Promotions,
     threads: ThreadSupervisor,
-    loads: Mutex<HashMap<EntryId, Load>>,
+    loads: Mutex<HashMap<LoadId, Load>>,
     revisions: Revisions,
     reserved_bytes: AtomicU64,
     load_count: AtomicU64,

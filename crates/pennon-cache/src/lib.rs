@@ -15,7 +15,7 @@ mod recent_evictions;
 mod threads;
 mod types;
 
-pub use cache::{DiskRead, PageCache, RecordLookup};
+pub use cache::{DiskRead, LoadKind, PageCache, RecordLookup};
 pub use delays::{DelayCounter, DelayCounts};
 pub use extent::Extent;
 pub use pennon_core::{ExtentKey, prefetch_line};

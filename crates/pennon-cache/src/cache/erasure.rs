@@ -13,7 +13,10 @@ impl PageCache {
         let loads = {
             let loads = self.loads.lock();
             Vec::from_iter(
-                loads.iter().filter(|it| is_selected(it.0.get_key())).map(|it| it.1.clone()),
+                loads
+                    .iter()
+                    .filter(|((id, _), _)| is_selected(id.get_key()))
+                    .map(|it| it.1.clone()),
             )
         };
         for load in loads {

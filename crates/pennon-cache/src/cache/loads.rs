@@ -19,10 +19,20 @@ use crate::{Admission, Extent, ExtentKey};
 
 pub(super) type Load = Shared<oneshot::Receiver<Result<Extent>>>;
 
+/// Loads of different kinds are not shared, so a caller that must not wait for another node never does.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum LoadKind {
+    Local,
+    /// It waits for a load on another node.
+    Delegated,
+}
+
+pub(super) type LoadId = (EntryId, LoadKind);
+
 /// Ends a load when dropped, so that a panic does not leave it registered.
 struct LoadRegistration {
     cache: Arc<PageCache>,
-    id: EntryId,
+    id: LoadId,
 }
 
 impl Drop for LoadRegistration {
@@ -37,6 +47,20 @@ impl PageCache {
     pub async fn get_or_load<F>(
         self: &Arc<Self>,
         key: ExtentKey,
+        admission: Admission,
+        loader: impl FnOnce() -> F,
+    ) -> Result<Extent>
+    where
+        F: Future<Output = Result<Extent>> + Send + 'static,
+    {
+        self.get_or_load_with_kind(key, LoadKind::Local, admission, loader).await
+    }
+
+    /// As [`Self::get_or_load`], which shares the loads of [`LoadKind::Local`].
+    pub async fn get_or_load_with_kind<F>(
+        self: &Arc<Self>,
+        key: ExtentKey,
+        kind: LoadKind,
         admission: Admission,
         loader: impl FnOnce() -> F,
     ) -> Result<Extent>
@@ -59,7 +83,7 @@ impl PageCache {
                 Ok(extent)
             }
         };
-        self.share_load(EntryId::for_extent(key), start_load).await
+        self.share_load((EntryId::for_extent(key), kind), start_load).await
     }
 
     /// As [`Self::get_or_load`], for a source that may have been created just before the call. Only
@@ -112,7 +136,8 @@ impl PageCache {
                 Ok(extent)
             }
         };
-        Ok(self.share_load(EntryId::for_record(key, index), start_load).await?.get_data().clone())
+        let id = (EntryId::for_record(key, index), LoadKind::Local);
+        Ok(self.share_load(id, start_load).await?.get_data().clone())
     }
 
     /// Caches the one record of `record` in RAM, once there is room.
@@ -129,14 +154,19 @@ impl PageCache {
         self.ram.insert_with_backpressure(EntryId::for_record(key, index), record, queue).await;
     }
 
-    /// Whether [`Self::get_or_load`] would join a load.
+    /// Whether a load of either kind is running.
     pub fn is_loading(&self, key: ExtentKey) -> bool {
-        self.loads.lock().contains_key(&EntryId::for_extent(key))
+        self.has_load(key, LoadKind::Local) || self.has_load(key, LoadKind::Delegated)
+    }
+
+    /// Whether [`Self::get_or_load_with_kind`] would join a load.
+    pub fn has_load(&self, key: ExtentKey, kind: LoadKind) -> bool {
+        self.loads.lock().contains_key(&(EntryId::for_extent(key), kind))
     }
 
     async fn share_load<F>(
         self: &Arc<Self>,
-        id: EntryId,
+        id: LoadId,
         start_load: impl FnOnce() -> F,
     ) -> Result<Extent>
     where

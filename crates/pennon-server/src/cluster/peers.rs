@@ -9,7 +9,7 @@ use parking_lot::RwLock;
 use pennon_cache::{Extent, ExtentKey};
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{
-    NodeId, Result,
+    Error, NodeId, Result,
     encoding::{Packed, take_value},
     ensure, error,
 };
@@ -50,6 +50,8 @@ pub mod method {
     pub const FORWARD_WRITE: u8 = 80;
     /// Served by `Writer::serve_claim_request`.
     pub const CLAIM_KEYS: u8 = 83;
+    /// An empty body to whether the store accepts an upload of the node. It needs cluster version 7.
+    pub const PROBE_UPLOAD: u8 = 85;
     /// Served by `TableRegistry::serve_key_lookup`.
     pub const LOOK_UP_KEYS: u8 = 84;
     /// Served by `PageStore::serve_extent_copies`.
@@ -79,7 +81,7 @@ pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A load may queue behind many others. The wait ends sooner if the peer becomes unreachable.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
-const LINK_SAMPLE_COUNT: usize = 3;
+const PEER_SAMPLE_COUNT: usize = 3;
 
 pub struct Peers {
     node_id: NodeId,
@@ -205,40 +207,49 @@ impl Peers {
         self.call_any(node_ids, get_extent).await
     }
 
-    /// Asks a node to load one extent. `None` means that the caller must read the store itself.
+    /// Asks a node to load one extent. After a transient error, the caller reads the store itself.
     pub(crate) async fn delegate_load(
         &self,
         node_id: NodeId,
         method: u8,
         request: Body,
-    ) -> Option<Result<Extent>> {
-        let mut metadata = self.catalog.watch_metadata();
+    ) -> Result<Extent> {
         let reply = tokio::select! {
             reply = self.call(node_id, method, request, LOAD_TIMEOUT) => reply,
-            _ = metadata.wait_for(|metadata| metadata.unreachable_nodes.contains(&node_id)) => return None,
+            error = self.wait_until_unreachable(node_id) => Err(error),
         };
-        match reply.and_then(decode_extents) {
-            Ok(mut extents) => extents.pop().map(|(_, extent)| Ok(extent)),
-            Err(error) if error.kind.is_transient() => None,
-            Err(error) => Some(Err(error)),
-        }
+        let (_, extent) = (decode_extents(reply?)?.pop())
+            .ok_or_else(|| error!(Unavailable, "node {node_id} has sent no extent"))?;
+        Ok(extent)
+    }
+
+    /// Returns an `Unavailable` error once the catalog reports `node_id` as unreachable.
+    pub(crate) async fn wait_until_unreachable(&self, node_id: NodeId) -> Error {
+        let mut metadata = self.catalog.watch_metadata();
+        drop(metadata.wait_for(|metadata| metadata.unreachable_nodes.contains(&node_id)).await);
+        error!(Unavailable, "node {node_id} is unreachable")
     }
 
     /// The queueing delay of this node's own link, in both directions. It is the least of several
     /// random peers', so that one slow peer does not count. Call it on the worker threads.
     pub async fn measure_link_delay(&self) -> Option<Duration> {
-        let node_ids = self.catalog.read_metadata(|metadata| {
-            let is_peer =
-                |id: &NodeId| *id != self.node_id && !metadata.unreachable_nodes.contains(id);
-            let node_ids = metadata.cache_nodes.keys().copied().filter(is_peer);
-            rand::seq::IteratorRandom::sample(node_ids, &mut rand::rng(), LINK_SAMPLE_COUNT)
-        });
+        let node_ids = self.sample_reachable_peers();
         let measure = async |node_id| self.get_link(node_id).ok()?.measure_queueing_delay().await;
         futures::future::join_all(node_ids.into_iter().map(measure))
             .await
             .into_iter()
             .flatten()
             .min()
+    }
+
+    /// Up to `PEER_SAMPLE_COUNT` random other nodes.
+    pub(crate) fn sample_reachable_peers(&self) -> Vec<NodeId> {
+        self.catalog.read_metadata(|metadata| {
+            let is_peer =
+                |id: &NodeId| *id != self.node_id && !metadata.unreachable_nodes.contains(id);
+            let node_ids = metadata.cache_nodes.keys().copied().filter(is_peer);
+            rand::seq::IteratorRandom::sample(node_ids, &mut rand::rng(), PEER_SAMPLE_COUNT)
+        })
     }
 
     fn get_link(&self, node_id: NodeId) -> Result<Arc<PeerLink>> {

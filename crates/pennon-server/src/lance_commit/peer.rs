@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use pennon_core::{Index, IndexRequest, NodeId, Result, TableId, Version, error};
+use pennon_core::{Index, IndexRequest, NodeId, Result, TableId, Version};
 use pennon_transport::{Body, decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use super::{
     staged_commits::PreparedCommit,
     translate::prepare_staged_manifest,
 };
-use crate::cluster::peers::method;
+use crate::cluster::{ClusterView, peers::method};
 
 /// Longer than any wait for a commit lock.
 const PEER_TIMEOUT: Duration = Duration::from_secs(150);
@@ -141,14 +141,9 @@ async fn run_while_reachable<T>(
     node_id: NodeId,
     task: impl Future<Output = Result<T>>,
 ) -> Result<T> {
-    let mut metadata = committer.cluster.catalog.watch_metadata();
-    let wait_until_unreachable = async {
-        drop(metadata.wait_for(|metadata| metadata.unreachable_nodes.contains(&node_id)).await);
-    };
+    let ClusterView { info, peers, .. } = &*committer.cluster;
     tokio::select! {
         result = task => result,
-        () = wait_until_unreachable, if node_id != committer.cluster.info.id => {
-            Err(error!(Unavailable, "node {node_id} is unreachable"))
-        }
+        error = peers.wait_until_unreachable(node_id), if node_id != info.id => Err(error),
     }
 }

@@ -9,7 +9,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::{Buf, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
-use pennon_cache::{Admission, Extent, ExtentKey};
+use pennon_cache::{Admission, Extent, ExtentKey, LoadKind};
 use pennon_core::{
     DataFile, Error, ErrorKind, FileLocation, NodeId, Result, TableId, TableInfo, ensure, error,
     layout::{get_file_name_epoch, get_object_key},
@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{LoadOptions, PageStore};
 use crate::{
     cluster::peers::{encode_extents, method},
-    runtime::MemoryClass,
+    runtime::{MemoryClass, Reservation},
 };
 
 /// The unit of store reads.
@@ -287,40 +287,66 @@ impl PageStore {
         options: LoadOptions,
     ) -> Result<Extent> {
         let key = file.get_extent_key(extent_index);
-        let start_load = || {
-            let page_store = self.clone();
-            let request = LoadByteExtentRequest {
-                file: file.clone(),
-                extent_index,
-                is_demand: options.priority == Priority::Demand,
-                is_scan: options.admission == Admission::Scan,
+        let owner = self.find_extent_owner(key);
+        if owner != self.cluster.info.id && !self.cache.has_load(key, LoadKind::Local) {
+            let start_load = || {
+                let page_store = self.clone();
+                let request = LoadByteExtentRequest {
+                    file: file.clone(),
+                    extent_index,
+                    is_demand: options.priority == Priority::Demand,
+                    is_scan: options.admission == Admission::Scan,
+                };
+                async move {
+                    let range = request.file.get_extent_range(extent_index);
+                    let _memory =
+                        page_store.reserve_byte_extent(MemoryClass::PeerLoad, &range).await?;
+                    let (peers, body) = (&page_store.cluster.peers, encode_message(&request)?);
+                    let extent = peers.delegate_load(owner, method::LOAD_BYTE_EXTENT, body).await?;
+                    // A peer of an earlier release does not check for the zeros of a purge.
+                    let is_intact = !may_be_erased(&request.file.key, extent.get_data());
+                    ensure!(is_intact, Unavailable, "node {owner} may have sent erased bytes");
+                    metrics::counter!("pennon_byte_extent_misses_total").increment(1);
+                    Ok(extent)
+                }
             };
+            let kind = LoadKind::Delegated;
+            match self.cache.get_or_load_with_kind(key, kind, options.admission, start_load).await {
+                Err(error) if error.kind.is_transient() => {}
+                result => return result,
+            }
+        }
+        self.load_byte_extent_locally(file, extent_index, options).await
+    }
+
+    /// It waits for no other node.
+    async fn load_byte_extent_locally(
+        self: &Arc<Self>,
+        file: &StoredFile,
+        extent_index: u64,
+        options: LoadOptions,
+    ) -> Result<Extent> {
+        let start_load = || {
+            let (page_store, file) = (self.clone(), file.clone());
             async move {
                 metrics::counter!("pennon_byte_extent_misses_total").increment(1);
-                let owner = page_store.find_extent_owner(key);
-                let is_owner = owner == page_store.cluster.info.id;
-                let class = if is_owner { MemoryClass::Load } else { MemoryClass::PeerLoad };
-                let range = request.file.get_extent_range(extent_index);
-                let reservation = page_store
-                    .reserve_load(class, (range.end - range.start) as usize, Priority::Demand)
-                    .await?;
-                if !is_owner
-                    && let Some(result) = page_store
-                        .cluster
-                        .peers
-                        .delegate_load(owner, method::LOAD_BYTE_EXTENT, encode_message(&request)?)
-                        .await
-                    // A peer of an earlier release does not check for the zeros of a purge.
-                    && !result.as_ref().is_ok_and(|it| may_be_erased(&request.file.key, it.get_data()))
-                {
-                    return result;
-                }
-                let data =
-                    page_store.read_store_range(&request.file, range, options.priority).await?;
+                let range = file.get_extent_range(extent_index);
+                let reservation = page_store.reserve_byte_extent(MemoryClass::Load, &range).await?;
+                let data = page_store.read_store_range(&file, range, options.priority).await?;
                 Ok(Extent::from_chunks(reservation.attach(data), PAGE_BYTES as usize))
             }
         };
-        self.cache.get_or_load(key, options.admission, start_load).await
+        self.cache
+            .get_or_load(file.get_extent_key(extent_index), options.admission, start_load)
+            .await
+    }
+
+    async fn reserve_byte_extent(
+        &self,
+        class: MemoryClass,
+        range: &Range<u64>,
+    ) -> Result<Reservation> {
+        self.reserve_load(class, (range.end - range.start) as usize, Priority::Demand).await
     }
 
     /// Reads exactly `range` of `file` with no cache.
@@ -349,7 +375,6 @@ impl PageStore {
         let LoadByteExtentRequest { file, extent_index, is_demand, is_scan } =
             decode_message(body)?;
         let key = file.get_extent_key(extent_index);
-        // The owner delegates no load, so two nodes never wait for each other.
         ensure!(
             self.find_extent_owner(key) == self.cluster.info.id,
             Unavailable,
@@ -359,7 +384,7 @@ impl PageStore {
             priority: if is_demand { Priority::Demand } else { Priority::Prefetch },
             admission: if is_scan { Admission::Scan } else { Admission::Normal },
         };
-        let load = self.load_byte_extent(&file, extent_index, options);
+        let load = self.load_byte_extent_locally(&file, extent_index, options);
         encode_extents(&[(key, self.read_for_peer(load, || true).await?)])
     }
 }

@@ -1,15 +1,16 @@
 //! Loads one extent of rows, once in the cluster and within the memory budget.
 //!
 //! A node first asks the replicas for a cached copy, which they answer without waiting. Otherwise
-//! the primary of the extent's shard reads the store. A node refuses that request unless it is the
-//! primary in its own metadata, so nodes that disagree about the placement do not wait for each other.
+//! the primary of the extent's shard reads the store. It answers that request with a local load, which
+//! waits for no load on another node and for no memory that a delegated load holds. So nodes that
+//! disagree about the placement do not wait for each other. See journal/waits-between-nodes.md.
 //!
 //! A caller waits for a load's memory before the load is shared. A load that nobody waits for
 //! therefore never starts, and a fetch never joins a load that is queued at a lower priority.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use pennon_cache::{Admission, Extent};
+use pennon_cache::{Admission, Extent, LoadKind};
 use pennon_core::{
     ErrorKind, Fragment, NodeId, Result, TableDefinition, TableId, TableState, ensure,
 };
@@ -65,8 +66,30 @@ impl PageStore {
         extent: RowExtent,
         options: LoadOptions,
     ) -> Result<Extent> {
-        let (key, extent_index) =
-            (extent.get_key(), pages.layout.get_extent_index(extent.offsets.start));
+        let load = self.prepare_load(source, pages, extent, options);
+        if !self.is_primary(&load.replicas)
+            && !self.cache.has_load(load.extent.get_key(), LoadKind::Local)
+        {
+            let memory = match load.is_permit_needed(LoadKind::Delegated) {
+                true => Some(load.reserve_delegation().await?),
+                false => None,
+            };
+            match load.share_load(LoadKind::Delegated, |load| load.delegate_load(memory)).await {
+                Err(error) if error.kind.is_transient() => {}
+                result => return result,
+            }
+        }
+        load.load_locally().await
+    }
+
+    fn prepare_load(
+        self: &Arc<Self>,
+        source: &RowSource,
+        pages: &FragmentPages,
+        extent: RowExtent,
+        options: LoadOptions,
+    ) -> ExtentLoad {
+        let extent_index = pages.layout.get_extent_index(extent.offsets.start);
         let replicas = self.list_extent_replicas(source.table_id, pages, extent_index);
         let first_row_id =
             pages.fragment.row_ids.get_row_id(pages.get_extent_offsets(extent_index).start);
@@ -79,16 +102,7 @@ impl PageStore {
             admission => admission,
         };
         let (page_store, source, pages) = (self.clone(), source.clone(), pages.clone());
-        let load = ExtentLoad { page_store, source, pages, extent, replicas, options };
-        let permit = match self.cache.is_loading(key) || self.cache.contains(key) {
-            true => None,
-            false => Some(load.acquire_permit().await?),
-        };
-        // The cache drops the future, unstarted, if it finds the extent on its disk.
-        let start_load = || async move {
-            load.page_store.runtime.clone().background.run(load.run(permit)).await
-        };
-        self.cache.get_or_load(key, admission, start_load).await
+        ExtentLoad { page_store, source, pages, extent, replicas, options, admission }
     }
 
     /// Answers [`method::LOAD_ROW_EXTENT`]. `schemas` are those of the request's definition.
@@ -101,20 +115,19 @@ impl PageStore {
         let LoadRowExtentRequest { table_id, fragment, extent, is_demand, .. } = request;
         let source = RowSource { table_id: *table_id, schemas };
         let pages = source.get_pages(fragment);
-        let extent_index = pages.layout.get_extent_index(extent.offsets.start);
-        let replicas = self.list_extent_replicas(*table_id, &pages, extent_index);
-        let is_primary = replicas.first() == Some(&self.cluster.info.id);
+        let options = if *is_demand { LoadOptions::DEMAND } else { LoadOptions::PREFETCH };
+        let load = self.prepare_load(&source, &pages, extent.clone(), options);
+        let is_primary = load.replicas.first() == Some(&self.cluster.info.id);
         ensure!(is_primary, Unavailable, "this node is not the primary");
         // The peer then reads the store. It often asks because this node did not answer its fetch in time.
         let is_disk_needed =
             self.cache.contains(extent.get_key()) && self.cache.is_disk_overloaded();
         ensure!(!is_disk_needed, Overloaded, "too many reads are waiting for the disk");
-        let options = if *is_demand { LoadOptions::DEMAND } else { LoadOptions::PREFETCH };
         if *is_demand && !self.cache.contains(extent.get_key()) {
             self.select_load_unit(&source, head, 0, false);
         }
-        let load = self.load_extent(&source, &pages, extent.clone(), options);
-        encode_extents(&[(extent.get_key(), self.read_for_peer(load, || true).await?)])
+        let rows = self.read_for_peer(load.load_locally(), || true).await?;
+        encode_extents(&[(extent.get_key(), rows)])
     }
 
     /// The reachable nodes that should hold an extent, this one included, the primary first. It is
@@ -154,14 +167,7 @@ impl PageStore {
     }
 }
 
-/// The memory with which a load starts.
-enum LoadPermit {
-    /// For the extent that the primary sends. The primary must not wait for memory that loads which
-    /// it was asked for can hold.
-    Peer(Reservation),
-    Store(StorePermit),
-}
-
+/// The memory with which a local load starts.
 enum StorePermit {
     SmallFragment(Arc<SmallFragment>),
     /// For reading and decoding rows of up to `max_bytes`.
@@ -171,6 +177,7 @@ enum StorePermit {
     },
 }
 
+#[derive(Clone)]
 struct ExtentLoad {
     page_store: Arc<PageStore>,
     source: RowSource,
@@ -178,18 +185,64 @@ struct ExtentLoad {
     extent: RowExtent,
     replicas: Vec<NodeId>,
     options: LoadOptions,
+    /// That of `options`, unless this node holds a second copy.
+    admission: Admission,
 }
 
 impl ExtentLoad {
-    async fn acquire_permit(&self) -> Result<LoadPermit> {
-        if self.page_store.is_primary(&self.replicas) {
-            return self.acquire_store_permit().await.map(LoadPermit::Store);
-        }
+    /// False if the call would join a load of `kind`, or find the extent cached.
+    fn is_permit_needed(&self, kind: LoadKind) -> bool {
+        let (cache, key) = (&self.page_store.cache, self.extent.get_key());
+        !cache.has_load(key, kind) && !cache.contains(key)
+    }
+
+    /// `run_load` is dropped before any wait if the call joins a load. The cache drops its future,
+    /// unstarted, if it finds the extent on its disk.
+    async fn share_load<F: Future<Output = Result<Extent>> + Send + 'static>(
+        &self,
+        kind: LoadKind,
+        run_load: impl FnOnce(Self) -> F,
+    ) -> Result<Extent> {
+        let start_load = || {
+            let (runtime, load) = (self.page_store.runtime.clone(), run_load(self.clone()));
+            async move { runtime.background.run(load).await }
+        };
+        let (cache, key) = (&self.page_store.cache, self.extent.get_key());
+        cache.get_or_load_with_kind(key, kind, self.admission, start_load).await
+    }
+
+    /// For the extent that the primary sends. No local load waits for this class of memory.
+    async fn reserve_delegation(&self) -> Result<Reservation> {
         let (size_bytes, priority) = (self.estimate_file_bytes(), self.options.priority);
-        self.page_store
-            .reserve_load(MemoryClass::PeerLoad, size_bytes, priority)
-            .await
-            .map(LoadPermit::Peer)
+        self.page_store.reserve_load(MemoryClass::PeerLoad, size_bytes, priority).await
+    }
+
+    async fn delegate_load(self, memory: Option<Reservation>) -> Result<Extent> {
+        let Self { page_store, extent, replicas, .. } = &self;
+        let peers = &page_store.cluster.peers;
+        let _memory = match memory {
+            Some(memory) => memory,
+            None => self.reserve_delegation().await?,
+        };
+        let rows = match peers.find_extent(replicas, extent.get_key()).await {
+            Some(rows) => rows,
+            None => {
+                let request = encode_message(&self.build_request())?;
+                peers.delegate_load(replicas[0], method::LOAD_ROW_EXTENT, request).await?
+            }
+        };
+        // After a failure, the local load counts the miss.
+        metrics::counter!("pennon_row_extent_misses_total").increment(1);
+        // The extent outlives the reservation.
+        Ok(page_store.runtime.memory.track_extent(rows))
+    }
+
+    async fn load_locally(&self) -> Result<Extent> {
+        let permit = match self.is_permit_needed(LoadKind::Local) {
+            true => Some(self.acquire_store_permit().await?),
+            false => None,
+        };
+        self.share_load(LoadKind::Local, |load| load.run(permit)).await
     }
 
     async fn acquire_store_permit(&self) -> Result<StorePermit> {
@@ -206,34 +259,16 @@ impl ExtentLoad {
         Ok(StorePermit::Ranges { memory, max_bytes })
     }
 
-    async fn run(self, permit: Option<LoadPermit>) -> Result<Extent> {
-        let Self { page_store, source, pages, extent, replicas, options } = &self;
-        let (peers, key) = (&page_store.cluster.peers, extent.get_key());
-        // The extent outlives the permit.
-        let track_extent = |rows| page_store.runtime.memory.track_extent(rows);
+    async fn run(self, permit: Option<StorePermit>) -> Result<Extent> {
+        let Self { page_store, source, pages, extent, replicas, options, .. } = &self;
         metrics::counter!("pennon_row_extent_misses_total").increment(1);
         let permit = match permit {
             Some(permit) => permit,
-            None => self.acquire_permit().await?,
+            None => self.acquire_store_permit().await?,
         };
-        let permit = match permit {
-            LoadPermit::Store(permit) => permit,
-            LoadPermit::Peer(memory) => {
-                if let Some(rows) = peers.find_extent(replicas, key).await {
-                    return Ok(track_extent(rows));
-                }
-                let request = encode_message(&self.build_request())?;
-                if let Some(result) =
-                    peers.delegate_load(replicas[0], method::LOAD_ROW_EXTENT, request).await
-                {
-                    return result.map(track_extent);
-                }
-                drop(memory);
-                self.acquire_store_permit().await?
-            }
-        };
-        if let Some(rows) = peers.find_extent(replicas, key).await {
-            return Ok(track_extent(rows));
+        if let Some(rows) = page_store.cluster.peers.find_extent(replicas, extent.get_key()).await {
+            // The extent outlives the permit.
+            return Ok(page_store.runtime.memory.track_extent(rows));
         }
         metrics::counter!("pennon_row_extent_store_loads_total").increment(1);
         match permit {
@@ -263,12 +298,13 @@ impl ExtentLoad {
         let own_index = self.pages.layout.get_extent_index(self.extent.offsets.start);
         let indexes = self.page_store.list_uncached_extents(&self.source, &self.pages);
         for index in indexes.filter(|index| *index != own_index) {
-            let (page_store, source, pages) =
-                (self.page_store.clone(), self.source.clone(), self.pages.clone());
-            let (fragment, options) = (fragment.clone(), self.options);
+            let extent = RowExtent::from_index(&self.pages, index);
+            let load =
+                self.page_store.prepare_load(&self.source, &self.pages, extent, self.options);
+            // A joined load may wait for the memory of the files, so the permit must not outlast the join.
+            let permit = Some(StorePermit::SmallFragment(fragment.clone()));
             self.page_store.runtime.background.spawn(async move {
-                page_store.load_row_extent(&source, &pages, index, options).await.ok();
-                drop(fragment);
+                load.share_load(LoadKind::Local, |load| load.run(permit)).await.ok();
             });
         }
     }

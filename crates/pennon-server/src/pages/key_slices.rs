@@ -3,14 +3,20 @@
 //! A missing one is copied from another holder of its slice, or else cut from the whole runs of its
 //! rows, together with the node's other slices of those rows.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
+use bytes::Bytes;
+use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use pennon_cache::{Admission, Extent};
+use parking_lot::Mutex;
+use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{Fragment, KeySlice, KeySlices, NodeId, Result, TablePlacement};
 use pennon_index::{KeyDigest, KeyRun};
 use pennon_store::Priority;
-use tokio::sync::Mutex;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use super::{KeyEntries, PageStore, RowSource, convert_to_extent, key_pages::select_run_keys};
 
@@ -21,10 +27,45 @@ const RUN_LOAD_CONCURRENCY: usize = 8;
 /// The memory of a row while its runs are cut: its entries in a whole run and in its slice.
 const SLICING_BYTES_PER_ROW: usize = 40;
 
-/// Builds of different slices of the same rows take the same lock, and the first makes all of them.
-/// The number of locks bounds their memory.
-#[derive(Default)]
-pub(super) struct SlicingLocks([Mutex<()>; 4]);
+/// The ranges of rows whose whole runs are in memory at a time. It bounds that memory.
+const MAX_SLICING_COUNT: usize = 4;
+
+/// The builds of different slices of the same rows share one load of their whole runs.
+pub(super) struct SlicingLocks {
+    /// By the key of the first slice's run.
+    whole_runs: Mutex<HashMap<ExtentKey, Weak<OnceCell<WholeRuns>>>>,
+    permits: Arc<Semaphore>,
+}
+
+impl Default for SlicingLocks {
+    fn default() -> Self {
+        Self { whole_runs: Mutex::default(), permits: Arc::new(Semaphore::new(MAX_SLICING_COUNT)) }
+    }
+}
+
+impl SlicingLocks {
+    fn share_whole_runs(&self, run: &KeyRun) -> Arc<OnceCell<WholeRuns>> {
+        let mut cells = self.whole_runs.lock();
+        if cells.len() == cells.capacity() {
+            cells.retain(|_, cell| cell.strong_count() > 0);
+        }
+        let entry = cells.entry(run.select_slice(KeySlice::FIRST).extent_key).or_default();
+        let cell = entry.upgrade().unwrap_or_default();
+        *entry = Arc::downgrade(&cell);
+        cell
+    }
+}
+
+struct WholeRuns {
+    runs: Vec<(KeyRun, Bytes)>,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl WholeRuns {
+    fn iter_keys(&self) -> impl Iterator<Item = (KeyDigest, u32)> {
+        (0..self.runs.len()).flat_map(|index| self.runs[index].0.decode_keys(&self.runs[index].1))
+    }
+}
 
 impl RowSource {
     /// The runs of each of `slices`, or else the whole ones.
@@ -93,12 +134,29 @@ impl PageStore {
         if let Some(extent) = self.cluster.peers.find_extent(&holders, run.extent_key).await {
             return Ok(extent);
         }
-        let (locks, first_key) =
-            (&self.slicing_locks.0, run.select_slice(KeySlice::FIRST).extent_key);
-        let _guard = locks[first_key.0 as usize % locks.len()].lock().await;
+        // A build that has ended during the call to the holders may have cached it.
         if let Some(extent) = self.cache.get_extent(run.extent_key).await {
             return Ok(extent);
         }
+        let cell = self.slicing_locks.share_whole_runs(run);
+        let whole_runs =
+            cell.get_or_try_init(|| self.slice_whole_runs(source, run, priority)).await?;
+        let keys = whole_runs.iter_keys().filter(|entry| Some(entry.0.get_slice()) == run.slice);
+        Ok(match self.cache.get_extent(run.extent_key).await {
+            Some(extent) => extent,
+            None => convert_to_extent(run.encode_keys(keys)),
+        })
+    }
+
+    /// Loads the whole runs of the rows of `run`, and caches this node's other slices of them.
+    async fn slice_whole_runs(
+        self: &Arc<Self>,
+        source: &RowSource,
+        run: &KeyRun,
+        priority: Priority,
+    ) -> Result<WholeRuns> {
+        let permit = self.slicing_locks.permits.clone().acquire_owned().await;
+        let _permit = permit.expect("the semaphore is never closed");
         let mut whole_runs = source.list_key_runs(&run.fragment);
         whole_runs.retain(|whole_run| run.offsets.contains(&whole_run.offsets.start));
         let load_run = |index: usize| {
@@ -113,13 +171,11 @@ impl PageStore {
             }
         };
         let loads = stream::iter(0..whole_runs.len()).map(load_run).buffered(RUN_LOAD_CONCURRENCY);
-        let buffers: Vec<bytes::Bytes> = loads.boxed().try_collect().await?;
-        let iter_keys =
-            || (0..buffers.len()).flat_map(|index| whole_runs[index].decode_keys(&buffers[index]));
+        let buffers: Vec<Bytes> = loads.boxed().try_collect().await?;
+        let whole_runs = WholeRuns { runs: whole_runs.into_iter().zip(buffers).collect(), _permit };
         let slices = self.cluster.find_key_slices(source.table_id).unwrap_or_default();
         let other_slices = slices.iter().filter(|slice| Some(*slice) != run.slice).collect();
-        self.insert_sliced_runs(run, other_slices, iter_keys()).await;
-        let keys = iter_keys().filter(|entry| Some(entry.0.get_slice()) == run.slice);
-        Ok(convert_to_extent(run.encode_keys(keys)))
+        self.insert_sliced_runs(run, other_slices, whole_runs.iter_keys()).await;
+        Ok(whole_runs)
     }
 }

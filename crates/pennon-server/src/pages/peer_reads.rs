@@ -2,7 +2,7 @@
 
 use std::{pin::pin, time::Duration};
 
-use pennon_core::{ErrorKind, Result, ensure};
+use pennon_core::{ErrorKind, Result, ensure, error};
 use tokio::time::timeout;
 
 use super::PageStore;
@@ -13,7 +13,8 @@ const STORE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 impl PageStore {
     /// Runs `read`, which another node has requested. While the store does not answer this node, it
-    /// fails with `Unavailable` if `is_miss` or if it is refused. The peer then reads the store itself.
+    /// fails with `Unavailable` if `is_miss` or if it is refused. So does a read that the store refuses.
+    /// The peer then reads the store itself.
     pub(crate) async fn read_for_peer<T>(
         &self,
         read: impl Future<Output = Result<T>>,
@@ -29,6 +30,10 @@ impl PageStore {
             match timeout(STORE_CHECK_INTERVAL, &mut read).await {
                 Ok(Err(error)) if error.kind == ErrorKind::Overloaded => {
                     return check_store().and(Err(error));
+                }
+                // The store may refuse only this node's clock or credentials.
+                Ok(Err(error)) if error.is_from_store && error.kind == ErrorKind::Internal => {
+                    return Err(error!(Unavailable, "the object store refuses this node: {error}"));
                 }
                 Ok(result) => return result,
                 Err(_) if is_miss() => check_store()?,

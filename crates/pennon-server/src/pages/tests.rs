@@ -1,9 +1,10 @@
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use futures::future::try_join_all;
-use pennon_cache::{Admission, Extent, ExtentKey, Lookup};
-use pennon_core::{ErrorKind, Result};
+use pennon_cache::{Admission, Extent, ExtentKey, LoadKind, Lookup};
+use pennon_core::{ErrorKind, KeySlice, Result};
 use pennon_store::Priority;
+use tokio::time::timeout;
 
 use super::{BYTE_EXTENT_BYTES, LoadOptions, LoadUnit, RowBuffer, row_extent::RowExtent};
 use crate::{runtime::MemoryClass, test_node::*};
@@ -188,6 +189,42 @@ async fn queued_load_without_a_waiter_never_starts() {
     drop(load);
     assert!(!memory.is_contended(MemoryClass::Load));
     assert!(!node.pages.cache.is_loading(node.fragment_pages.layout.get_extent_key(0)));
+}
+
+/// Starts a delegated load of `key` that never ends, as if the peer waited for this node.
+async fn start_endless_delegated_load(node: &TestNode, key: ExtentKey) {
+    let (cache, kind) = (&node.pages.cache, LoadKind::Delegated);
+    let load = cache.get_or_load_with_kind(key, kind, Admission::Normal, std::future::pending);
+    assert!(futures::poll!(Box::pin(load)).is_pending() && cache.is_loading(key));
+}
+
+#[tokio::test]
+async fn primary_waits_for_no_delegated_load_or_its_memory() {
+    let texts = generate_texts(800, 4000);
+    let node = TestNode::start(&texts).await;
+    let (memory, class) = (&node.runtime.memory, MemoryClass::PeerLoad);
+    let _pool = memory.reserve(class, memory.get_max_bytes(class)).await.unwrap();
+    for key in node.fragment_pages.iter_extent_keys() {
+        start_endless_delegated_load(&node, key).await;
+    }
+    timeout(Duration::from_secs(60), check_offsets(&node, &texts, 0..1)).await.unwrap().unwrap();
+    node.wait_until_cached().await;
+    assert_eq!(node.count_store_reads(), 1);
+}
+
+#[tokio::test]
+async fn concurrent_builds_of_uncached_slices_read_the_key_column_once() {
+    let mut read_counts = Vec::new();
+    for slice_count in [1, KeySlice::COUNT] {
+        let node = TestNode::start(&generate_texts(30_000, 200)).await;
+        let list_runs = |it| node.source.list_slice_runs(&node.fragment_pages.fragment, Some(it));
+        let runs = Vec::from_iter(KeySlice::iter_all().take(slice_count).flat_map(list_runs));
+        assert_eq!(runs.len(), slice_count);
+        let build_run = |run| node.pages.build_sliced_run(&node.source, run, Priority::Demand);
+        try_join_all(runs.iter().map(build_run)).await.unwrap();
+        read_counts.push(node.count_store_reads());
+    }
+    assert_eq!(read_counts[1], read_counts[0]);
 }
 
 #[tokio::test]
