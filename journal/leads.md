@@ -76,7 +76,8 @@ A model checked each suspicion against the journal, the code or real processes.
 | One merge failed with "the file does not exist" under faults | A stale plan gives that error: with a retention of 1 s, an overwrite and cleanup removed the sources of a delayed merge, and the table stayed right. With 1 h there was no error. A merge holds no lease, and the leader would refuse its output. A reading of cleanup found no way to delete a file of a retained version. The first run itself was not traced |
 | A stuck cold merge delays other tables' | Reproduced, and [open](bugs/stalled-merge-delays-other-tables.md) |
 | Lance commits wait for memory while they hold their message; null checks read without a limit on values | Fixed: [commits](bugs/lance-commits-wait-for-each-other.md), [null checks](bugs/null-check-exceeds-memory.md) |
-| A node that can read the store but not write it stays primary; cold scans get small misses refused | Not tried |
+| A node that can read the store but not write it stays primary | Reproduced, and [fixed](bugs/store-refuses-only-the-primary.md) |
+| Cold scans get small misses refused | Not tried |
 | A second restore under lagging clocks repeats the table ids of the first | Reproduced, and [fixed](bugs/second-restore-repeats-table-ids.md) |
 
 ## Leads of 7b5db64 and its fixes

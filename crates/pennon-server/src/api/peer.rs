@@ -76,12 +76,10 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
                     .await?,
             )
         }
+        PROBE_UPLOAD => encode_message(&services.writer.probe_upload().await),
         REPORT_STORE_LOSS => {
             services.cluster.record_store_loss(decode_message(&body)?);
             Ok(Body::default())
-        }
-        CLAIM_KEYS => {
-            encode_message(&services.writer.serve_claim_request(decode_message(&body)?).await?)
         }
         PURGE => Box::pin(services.purger.serve_peer_request(&body)).await,
         LANCE_COMMIT => lance_commit::handle_peer_request(&services.committer, body).await,

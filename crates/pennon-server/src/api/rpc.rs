@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use pennon_core::{Error, Permission, Result, TableId, TransactionId, error};
+use pennon_core::{Error, NodeId, Permission, Result, TableId, TransactionId, error};
 use pennon_proto::service::{
     CommitTransactionRequest, CreateTableRequest, DescribeTableRequest, FetchRequest,
     PrefetchRequest, RoutingMap, RoutingMapRequest, TableSelector, UploadRequest, UploadTarget,
@@ -107,6 +107,8 @@ struct RpcHandler {
 struct ClientState {
     /// `None` for a node of the cluster, which may call every method.
     principal: Option<Principal>,
+    /// `None` for a client.
+    node_id: Option<NodeId>,
     tenant: Option<Tenant>,
     /// For a node: the connection's index in the peer pool.
     peer_index: u32,
@@ -150,9 +152,11 @@ impl Handler for RpcHandler {
         let has_joined = self.services.cluster.catalog.get_last_barrier_sent_at().is_some();
         let is_joining = !has_joined && self.started_at.elapsed() < JOIN_REFUSAL_DURATION;
         pennon_core::ensure!(!is_joining, Unavailable, "this node has not joined the cluster yet");
-        let principal = match identity {
-            RemoteIdentity::ApiKey(key) => Some(self.services.authorizer.authenticate(&key).await?),
-            RemoteIdentity::Node(_) => None,
+        let (principal, node_id) = match identity {
+            RemoteIdentity::ApiKey(key) => {
+                (Some(self.services.authorizer.authenticate(&key).await?), None)
+            }
+            RemoteIdentity::Node(node_id) => (None, Some(node_id)),
         };
         let is_peer = principal.is_none();
         let find_tenant = |principal: Principal| {
@@ -165,6 +169,7 @@ impl Handler for RpcHandler {
             peer_index: self.next_peer_index.fetch_add(is_peer.into(), Ordering::Relaxed),
             is_in_peer_pool: AtomicBool::new(is_peer),
             principal,
+            node_id,
             uploads: Uploads::default(),
             writes: RunningWrites::default(),
             _connection: self.connections.clone(),
@@ -211,8 +216,13 @@ impl Handler for RpcHandler {
                 .await?;
         }
         let tenant = client.tenant.as_ref();
-        let reply = self.services.fetcher.answer_fetch(&request, origin, tenant).await;
-        let reply = reply.map_err(|error| self.services.readiness.qualify_refusal(error))?;
+        let reply = match self.services.fetcher.answer_fetch(&request, origin, tenant).await {
+            Ok(reply) => reply,
+            Err(error) => {
+                let error = Box::pin(self.services.writer.qualify_store_refusal(error)).await;
+                return Err(self.services.readiness.qualify_refusal(error));
+            }
+        };
         self.confirm_read(client, request.table_id)?;
         tenant.inspect(|tenant| tenant.record_reply(count_rows(&request.rows), reply.get_size()));
         Ok(reply)
@@ -388,6 +398,10 @@ impl RpcHandler {
             }
             peers::method::FORWARD_WRITE if client.principal.is_none() => {
                 self.run_forwarded_write(body).await
+            }
+            peers::method::CLAIM_KEYS if let Some(node_id) = client.node_id => {
+                let request = pennon_transport::decode_message(&body)?;
+                encode_message(&services.writer.serve_claim_request(node_id, request).await?)
             }
             method::CANCEL_WRITE => {
                 let id = decode_request(&body)?;

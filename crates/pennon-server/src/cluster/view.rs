@@ -9,8 +9,8 @@ use std::{
 use parking_lot::Mutex;
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{
-    CacheNodeInfo, Error, FileId, KeySlices, NodeId, Result, RowId, TableId, TableInfo, TableName,
-    TablePlacement, error, follow_table_name, layout::FileNamer,
+    CacheNodeInfo, ClusterMetadata, Error, FileId, KeySlices, NodeId, Result, RowId, TableId,
+    TableInfo, TableName, TablePlacement, error, follow_table_name, layout::FileNamer,
 };
 
 use super::peers::Peers;
@@ -121,11 +121,18 @@ impl ClusterView {
 
     /// The node that takes the table's writes. This node stands in for an unreachable primary.
     pub fn find_primary(&self, table_id: TableId) -> NodeId {
-        let primary = self.catalog.read_metadata(|metadata| {
-            let primary = metadata.placements.get(&table_id)?.get_primary()?;
-            (!metadata.unreachable_nodes.contains(&primary)).then_some(primary)
-        });
-        primary.unwrap_or(self.info.id)
+        self.catalog.read_metadata(|metadata| self.select_primary(metadata, table_id))
+    }
+
+    /// Returns once [`Self::find_primary`] is not `node_id`.
+    pub(crate) async fn wait_for_other_primary(&self, table_id: TableId, node_id: NodeId) {
+        let mut metadata = self.catalog.watch_metadata();
+        drop(metadata.wait_for(|it| self.select_primary(it, table_id) != node_id).await);
+    }
+
+    fn select_primary(&self, metadata: &ClusterMetadata, table_id: TableId) -> NodeId {
+        let primary = metadata.placements.get(&table_id).and_then(|it| it.get_primary());
+        primary.filter(|id| !metadata.unreachable_nodes.contains(id)).unwrap_or(self.info.id)
     }
 
     pub(crate) fn record_store_loss(&self, node_id: NodeId) {

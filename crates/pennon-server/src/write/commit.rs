@@ -1,7 +1,10 @@
 //! One write to an existing table: key resolution, the early conflict check and the commit.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -10,7 +13,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     CommitRequest, CommitResult, DeletedRow, Error, ErrorKind, Intent, KeyList, NewFragment,
-    Result, RowId, RowTtl, TableHistory, Version, WriteIntent, error, format_key,
+    Result, RowId, RowTtl, TableHistory, Version, WriteIntent, ensure, error, format_key,
 };
 use pennon_proto::service::{FetchRequest, RowSelector, VersionSelector};
 use pennon_rows::{check_keys, convert_typed_keys, encode_keys};
@@ -67,6 +70,8 @@ pub struct Write<'a> {
     pub row_ttl: Option<&'a RowTtl>,
     /// That of the first claim, which a step that restarts for memory inherits.
     sequence_number: OnceLock<SequenceNumber>,
+    /// Whether the last request for the keys on the primary has failed.
+    pub(super) lacks_primary_lock: AtomicBool,
     _task_guard: UploadingTaskGuard,
 }
 
@@ -89,6 +94,7 @@ impl<'a> Write<'a> {
             message_bytes: 0,
             row_ttl: None,
             sequence_number: OnceLock::new(),
+            lacks_primary_lock: false.into(),
             _task_guard: writer
                 .runtime
                 .uploading_tasks
@@ -309,6 +315,12 @@ impl<'a> Write<'a> {
         self.pass_read_barrier().await?;
         self.transaction.start_attempt()?;
         self.check_backfills().await?;
+        ensure!(
+            attempt_count < MAX_ATTEMPT_COUNT || !self.lacks_primary_lock.load(Relaxed),
+            Unavailable,
+            "node {} cannot lock the keys on the table's primary, and the write has lost {attempt_count} attempts to other writes of them; repeat it on another node",
+            self.writer.cluster.info.id
+        );
         Ok(self.options.base_version.is_none()
             && attempt_count < MAX_ATTEMPT_COUNT
             && !schemas.is_some_and(|schemas| self.has_schema_changed(schemas)))

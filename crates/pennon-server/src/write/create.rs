@@ -7,7 +7,7 @@
 use std::{fmt::Display, sync::Arc};
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream};
+use futures::{FutureExt, Stream, TryFutureExt};
 use pennon_core::{
     CommitRequest, Error, ErrorKind, Intent, RequestDigest, Result, TableId, TransactionId,
     WriteIntent, error,
@@ -145,7 +145,8 @@ async fn create_table_from_input(
         ),
         _ => error,
     };
-    let result = transaction.run(table_id, transaction.supervise(commit.boxed())).await;
+    let commit = commit.boxed().or_else(|error| writer.qualify_store_refusal(error).map(Err));
+    let result = transaction.run(table_id, transaction.supervise(commit)).await;
     result.map_err(convert_not_found_error)?;
     let command = Command::PublishTable { table_id, is_overwrite, expected_table_id };
     let result = execute_step(transaction_id.get_publishing_id(), command).await;

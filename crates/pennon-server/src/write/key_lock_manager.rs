@@ -16,7 +16,7 @@ use std::{
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use pennon_core::{KeyBounds, KeyList, NewFragment, RowId, Version};
+use pennon_core::{KeyBounds, KeyList, NewFragment, NodeId, RowId, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::{
@@ -159,8 +159,8 @@ pub struct KeyClaim {
     sequence_number: SequenceNumber,
     /// Left by the attempt that this write retries.
     pub rejected_rows: Option<Box<RejectedRows>>,
-    /// Dropping it releases the same keys on the table's primary.
-    pub remote_guard: Option<oneshot::Sender<()>>,
+    /// The primary that has locked the same keys. Dropping the sender releases them.
+    pub remote_guard: Option<(NodeId, oneshot::Sender<()>)>,
 }
 
 impl KeyLockManager {

@@ -73,7 +73,7 @@ impl Write<'_> {
             return Ok(None);
         }
         let key_size = KeyListSize::measure(&keys);
-        let claim = self.lock_merged_keys(keys, KeyAccess::Shared, memory).await?;
+        let mut claim = self.lock_merged_keys(keys.clone(), KeyAccess::Shared, memory).await?;
         for attempt_count in 1..=MAX_QUEUED_ATTEMPT_COUNT {
             let error = match self.attempt_edit(mode, stager, segment, key_size, memory).await {
                 Err(error) => error,
@@ -93,13 +93,22 @@ impl Write<'_> {
                 self.reserve_for_retry(claim, &error, None);
                 return Err(error);
             }
-            // A node that stands in for the primary would lose to the primary's queue again.
+            let cluster = &self.writer.cluster;
+            if cluster.find_primary(self.options.table_id) == cluster.info.id {
+                continue;
+            }
+            // A node that stands in for the primary would lose to the primary's queue again. The writes
+            // in that queue may wait for this node's keys or memory, if the primary has just changed.
+            drop(claim);
+            memory.shrink_to(key_size.estimate_list_bytes());
             let mut forwarder = Forwarder::new(self.writer, self.transaction);
             if let Some(outcome) =
                 Box::pin(forwarder.forward_segment(self.options, mode, segment)).await?
             {
                 return outcome.map(Some);
             }
+            claim =
+                Box::pin(self.lock_merged_keys(keys.clone(), KeyAccess::Shared, memory)).await?;
         }
         Ok(None)
     }

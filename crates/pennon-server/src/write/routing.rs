@@ -3,7 +3,7 @@
 use std::{fmt::Display, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream};
+use futures::{FutureExt, Stream, TryFutureExt};
 use pennon_core::{CommitResult, NodeId, Result, TransactionId, error};
 use pennon_proto::service::{RowSelector, WriteOperation, WriteRequest, method::CANCEL_WRITE};
 use pennon_transport::{decode_message, encode_message};
@@ -123,6 +123,7 @@ pub async fn write_rows(
                 }
             }
         };
+        let write = write.or_else(|error| writer.record_write_error(error).map(Err));
         let check_store = || if has_rows { writer.check_store(started_at) } else { Ok(()) };
         transaction
             .run(options.table_id, transaction.supervise_with_check(pin!(write), check_store))
@@ -163,7 +164,8 @@ pub async fn write_stream<E: Display>(
     // A long upload may not need the store until an outage is over.
     let (is_received, started_at) = (input.get_only_segment().is_some(), Instant::now());
     let check_store = || if is_received { writer.check_store(started_at) } else { Ok(()) };
-    let write = pin!(write_input(writer, transaction, options, mode, input));
+    let write = write_input(writer, transaction, options, mode, input);
+    let write = pin!(write.or_else(|error| writer.record_write_error(error).map(Err)));
     let write = transaction.run(table_id, transaction.supervise_with_check(write, check_store));
     RequestTrace::start(RequestKind::Commit, table_id, &writer.cluster.catalog).run(write).await
 }
@@ -178,11 +180,7 @@ async fn write_input(
     input.start_hashing(writer, transaction, hash_options(options)).await?;
     transaction.skip_landed_input(&mut input).boxed().await?;
     let write = Write::start(writer, transaction, options).await?;
-    write
-        .insert_rows(mode, input)
-        .boxed()
-        .await
-        .inspect_err(|error| writer.record_write_error(error))
+    write.insert_rows(mode, input).boxed().await
 }
 
 /// The writer id is left out: it only orders writes, and a repeat may come from another client.

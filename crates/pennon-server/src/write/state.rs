@@ -78,6 +78,8 @@ pub struct Writer {
     /// A large write is split into files of at most this many bytes of rows.
     pub(super) max_file_bytes: usize,
     pub(super) store_outage_started_at: Mutex<Option<tokio::time::Instant>>,
+    /// The time and the result of the last [`Self::is_only_node_without_uploads`].
+    pub(super) upload_comparison: tokio::sync::Mutex<Option<(Instant, bool)>>,
     pub(super) remote_claims: RemoteClaims,
     table_states: Mutex<HashMap<TableId, Arc<TableWriteState>>>,
 }
@@ -121,6 +123,7 @@ impl Writer {
             ),
             max_file_bytes: MAX_FILE_BYTES.min(max_request_bytes / FILE_MEMORY_DIVISOR),
             store_outage_started_at: Mutex::default(),
+            upload_comparison: Default::default(),
             remote_claims: RemoteClaims::default(),
             table_states: Mutex::default(),
             cluster,
@@ -139,7 +142,6 @@ impl Writer {
             let node_count =
                 self.cluster.catalog.read_metadata(|metadata| metadata.cache_nodes.len());
             self.shared_uploader.set_node_count(node_count);
-            self.remote_claims.release_expired_claims();
             self.table_states.lock().retain(|&table_id, state| {
                 self.tables.get_table(table_id).is_some()
                     || Arc::strong_count(state) > 1

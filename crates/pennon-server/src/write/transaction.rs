@@ -66,7 +66,7 @@ pub struct Transaction {
     renewed_at_ms: AtomicU64,
     has_started_attempt: AtomicBool,
     /// Whether the catalog has the commit, or has acknowledged it.
-    is_submitted: AtomicBool,
+    is_submitted: Arc<AtomicBool>,
 }
 
 impl Transaction {
@@ -86,7 +86,7 @@ impl Transaction {
             table_id,
             renewed_at_ms: id.get_timestamp_ms().into(),
             has_started_attempt: false.into(),
-            is_submitted: false.into(),
+            is_submitted: Arc::default(),
         }
     }
 
@@ -172,12 +172,16 @@ impl Transaction {
     ) -> Result<CommitResult> {
         self.caller.refresh_grants(&self.catalog).await?;
         self.check_caller()?;
-        self.is_submitted.store(true, Relaxed);
         let table_name = self.caller.get_table_name().cloned();
         let (digest, key_hash) = (self.get_digest(), self.caller.get_key_hash());
-        let catalog = self.catalog.clone();
-        let commit =
-            async move { catalog.commit_with_api_key(request, digest, table_name, key_hash).await };
+        let (catalog, is_submitted) = (self.catalog.clone(), Arc::downgrade(&self.is_submitted));
+        // The write can be stopped until `run_commit` starts this, which it may do on another task.
+        let commit = async move {
+            (is_submitted.upgrade())
+                .ok_or_else(|| error!(Unavailable, "the write has stopped before its submission"))?
+                .store(true, Relaxed);
+            catalog.commit_with_api_key(request, digest, table_name, key_hash).await
+        };
         let result = self.track_request(run_commit(Box::pin(commit))).await;
         self.is_submitted.store(result.is_ok(), Relaxed);
         result

@@ -38,7 +38,9 @@ pub async fn watch_store_link(placer: Arc<Placer>, store: Arc<Store>, writer: Ar
     loop {
         sleep(CHECK_INTERVAL).await;
         let has_failed = store.is_unresponsive() || writer.find_store_outage().is_some();
-        let is_linked = !has_failed || probe_store(&store, PROBE_TIMEOUT).await;
+        let is_linked = !has_failed
+            || probe_store(&store, PROBE_TIMEOUT).await
+                && !writer.is_only_node_without_uploads().await;
         confirmation_times
             .take_if(|(_, latest)| is_linked || latest.elapsed() > CONFIRMATION_TIMEOUT);
         let is_cut_off = confirmation_times
