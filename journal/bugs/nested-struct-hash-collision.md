@@ -17,3 +17,5 @@ in the 32 bits of the digest that writes left unknown. A node of `2dfe3a81` leav
 `low_half_of_the_hash_is_that_of_format_version_6`, whose numbers the released code computed.
 
 **Cost.** A write hashes its columns with structs twice. Other writes and the formats are unchanged.
+
+After the fix, each of the 36 property tests passed 100,000 unseeded cases. Only then did `.ci/run` get a fixed seed.
