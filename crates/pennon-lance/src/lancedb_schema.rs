@@ -23,7 +23,8 @@ fn convert_fields(fields: &[FieldRef]) -> Result<Vec<JsonArrowField>> {
 fn convert_type(data_type: &DataType) -> Result<JsonArrowDataType> {
     use {DataType::*, std::slice::from_ref};
     let (name, children, length) = match data_type {
-        List(element) => ("list".into(), Some(from_ref(element)), None),
+        // The client has no map type, and fails to open a table whose schema names one.
+        List(element) | Map(element, _) => ("list".into(), Some(from_ref(element)), None),
         LargeList(element) => ("large_list".into(), Some(from_ref(element)), None),
         FixedSizeList(element, size) => {
             ("fixed_size_list".into(), Some(from_ref(element)), Some(*size))

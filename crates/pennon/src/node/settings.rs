@@ -222,7 +222,7 @@ impl Setting {
             }
             Value::Number(_) => Value::Number(text.parse().context("expected a number")?),
             // An optional number has no default that would give its type.
-            Value::Null if self.key == "rpc_threads" => self.parse_value(text, &json!(0))?,
+            Value::Null if self.key.ends_with("_threads") => self.parse_value(text, &json!(0))?,
             Value::Bool(_) => Value::Bool(text.parse()?),
             Value::Array(items) => {
                 let parse_item = |item: &str| {

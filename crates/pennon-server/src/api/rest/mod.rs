@@ -25,7 +25,7 @@ use axum::{
     Extension, Router,
     body::{Body, HttpBody},
     extract::{OriginalUri, Request, State},
-    http::{Method, StatusCode, header::CONTENT_TYPE},
+    http::{Method, StatusCode, Uri, header::CONTENT_TYPE},
     middleware,
     response::{IntoResponse, Response},
     routing::{MethodRouter, any, delete, get, post},
@@ -237,7 +237,21 @@ fn build_router(services: Arc<Services>) -> Router<Service> {
         .route(&format!("/{}/{{*key}}", s3::BUCKET), any(call_gateway))
         .method_not_allowed_fallback(refuse_unknown_route)
         .fallback(refuse_unknown_route)
+        .layer(middleware::map_response(adapt_status_for_lancedb))
         .layer(middleware::from_fn(log_request))
+}
+
+/// LanceDB's `db://` client reports every 404 as a missing table, without the message.
+async fn adapt_status_for_lancedb(uri: Uri, mut response: Response) -> Response {
+    use pennon_core::{Error, ErrorKind::*};
+    if let Some(Error { kind: ColumnNotFound | VersionNotFound | NotFound, .. }) =
+        response.extensions().get()
+        && uri.path().starts_with("/v1/table/")
+        && uri.path().ends_with('/')
+    {
+        *response.status_mut() = StatusCode::BAD_REQUEST;
+    }
+    response
 }
 
 /// The query string is left out, since it can hold a signature.
