@@ -128,21 +128,72 @@ def test_only_rows_past_their_time_to_live_are_deleted(database, table, column):
     assert (description.ttl_column, description.ttl_s) == (column, 86_400)
 
 
+def rename_and_roll_back(dataset):
+    dataset.alter_columns({"path": "at", "name": "old"})
+    dataset.checkout_version(1).restore()
+
+
+def exchange_names(dataset):
+    for path, name in [("at", "old"), ("rank", "at"), ("old", "rank")]:
+        dataset.alter_columns({"path": path, "name": name})
+
+
 COLUMN_CHANGES = {
     "drop": (lambda dataset: dataset.drop_columns(["at"]), None),
-    "rename": (lambda dataset: dataset.alter_columns({"path": "at", "name": "old"}), None),
+    "rename": (lambda dataset: dataset.alter_columns({"path": "at", "name": "old"}), "old"),
+    "rename beside a cast": (
+        lambda dataset: dataset.alter_columns(
+            {"path": "at", "name": "old"}, {"path": "rank", "data_type": pa.uint32()}
+        ),
+        "old",
+    ),
+    "rename and rollback": (rename_and_roll_back, "at"),
+    "exchange of names": (exchange_names, "rank"),
     "cast": (lambda dataset: dataset.alter_columns({"path": "at", "data_type": pa.uint32()}), None),
     "other column": (lambda dataset: dataset.drop_columns(["rank"]), "at"),
 }
 
 
 @pytest.mark.parametrize("change", COLUMN_CHANGES)
-def test_time_to_live_ends_with_its_column(database, table, change):
+def test_time_to_live_follows_its_column(database, table, change):
     change_columns, expected_column = COLUMN_CHANGES[change]
     native_table = database.create_table(table.name, [{"id": 1, "at": int(time.time()), "rank": 1}])
     native_table.set_ttl("at", 86_400)
     change_columns(table.open_lance())
     assert native_table.describe().ttl_column == expected_column
+
+
+def test_time_to_live_does_not_move_to_a_column_that_had_its_field_id(database, table):
+    native_table = database.create_table(table.name, [{"id": 1}])
+    dataset = table.open_lance()
+    dataset.add_columns({"rank": "id"})
+    dataset.drop_columns(["rank"])
+    dataset.add_columns({"at": f"id + {int(time.time())}"})
+    native_table.set_ttl("at", 86_400)
+    dataset.checkout_version(2).restore()
+    assert native_table.describe().ttl_column is None
+
+
+def test_unknown_extension_type_is_not_interpreted(database, table):
+    vectors = pa.array([[1, 2]], pa.list_(pa.float32(), 2))
+    columns = {"count": pa.array([1]), "point": vectors, "pair": pa.array([{"left": 1}])}
+    columns = {
+        name: pa.ExtensionArray.from_storage(pa.opaque(array.type, name, "vendor"), array)
+        for name, array in columns.items()
+    }
+    native_table = database.create_table(table.name, pa.table({"id": [1], **columns}), "id")
+    for call in [
+        lambda: native_table.delete(where="count = 1"),
+        lambda: native_table.delete(where="id = count"),
+        lambda: native_table.delete(where="pair.left = 1"),
+        lambda: native_table.set_ttl("count", 1),
+        lambda: native_table.increment([{"id": 1, "count": 1}]),
+        lambda: native_table.search([1, 2], column="point"),
+    ]:
+        with pytest.raises(pennon.PennonError, match=r"arrow\.opaque"):
+            call()
+    native_table.delete(where="count IS NULL")
+    assert native_table.describe().row_count == 1
 
 
 def test_invalid_time_to_live_is_refused(cluster, database, table):

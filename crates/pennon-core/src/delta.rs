@@ -81,6 +81,9 @@ pub struct Change {
     /// The parent's top-level columns that a Lance client's commit drops, renames, casts or overwrites.
     #[serde(default)]
     pub replaced_column_names: Vec<String>,
+    /// The old and the new name of those that it only renames. Empty before cluster version 7.
+    #[serde(default)]
+    pub renamed_columns: Vec<(String, String)>,
 }
 
 /// An estimate of the memory of [`Change::transaction_properties`].

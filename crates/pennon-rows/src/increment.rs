@@ -59,13 +59,19 @@ pub fn add_amounts(rows: &RecordBatch, amounts: &RecordBatch) -> Result<RecordBa
 
 /// An amount may be negative, and may exceed the range of a narrow column.
 fn select_amount_type(field: &Field) -> Result<DataType> {
+    let refuse_type = |type_name: &dyn std::fmt::Display| {
+        Path::new(field).build_error(format_args!(
+            "has type {type_name}, but only a number can be incremented; set it with an update"
+        ))
+    };
+    if let Some(extension_name) = field.extension_type_name() {
+        return Err(refuse_type(&extension_name));
+    }
     match get_value_type(field.data_type()) {
         data_type if data_type.is_integer() => Ok(DataType::Int64),
         data_type if data_type.is_floating() => Ok(DataType::Float64),
         data_type if data_type.is_decimal() => Ok(data_type.clone()),
-        data_type => Err(Path::new(field).build_error(format_args!(
-            "has type {data_type}, but only a number can be incremented; set it with an update"
-        ))),
+        data_type => Err(refuse_type(data_type)),
     }
 }
 

@@ -12,6 +12,8 @@ use crate::ENGINE_ADVICE;
 
 /// The dot product of two vectors of this many 8-bit codes fits in 32 bits.
 pub(crate) const MAX_DIMENSION: usize = 1 << 16;
+/// The only extension type whose storage values are known to be the elements of a vector.
+const TENSOR_EXTENSION_NAME: &str = "arrow.fixed_shape_tensor";
 
 /// A top-level column of fixed-size lists of floats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -25,7 +27,11 @@ pub struct VectorColumn {
 impl VectorColumn {
     /// `None` unless `schema` has a vector column at `index`.
     pub fn describe_field(schema: &Schema, index: usize) -> Option<Self> {
-        match schema.fields().get(index)?.data_type() {
+        let field = schema.fields().get(index)?;
+        if field.extension_type_name().is_some_and(|name| name != TENSOR_EXTENSION_NAME) {
+            return None;
+        }
+        match field.data_type() {
             DataType::FixedSizeList(element, size) if element.data_type().is_floating() => {
                 let element_bytes = element.data_type().primitive_width()?;
                 Some(Self { index, dimension: *size as usize, element_bytes })
@@ -49,7 +55,7 @@ impl VectorColumn {
                     error!(
                         Unsupported,
                         "column {name:?} has type {}, and a search needs a fixed-size list of floats; {ENGINE_ADVICE}",
-                        field.data_type()
+                        field.extension_type_name().map_or(field.data_type().to_string(), Into::into)
                     )
                 })?
             }

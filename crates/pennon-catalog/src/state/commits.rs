@@ -6,6 +6,7 @@ use foldhash::HashSet;
 use pennon_core::{
     ApiKeyHash, CommitRequest, CommitResult, Conflict, Delta, Error, FileLocation, Intent,
     Operation, RequestDigest, Result, RowTtl, TableId, TableName, Version, ensure, error,
+    stored_format::FormatVersion,
 };
 use pennon_proto::catalog::FeedEvent;
 
@@ -135,8 +136,16 @@ impl CatalogState {
         }
         // The name of the time column would now select other values.
         if let names @ [_, ..] = delta.change.replaced_column_names.as_slice() {
+            let follows_renames = self.get_cluster_version() >= FormatVersion::V7;
             self.update_table_info(delta.table_id, |info| {
-                info.row_ttl.take_if(|ttl| names.contains(&ttl.column));
+                if let Some(mut ttl) = info.row_ttl.take_if(|ttl| names.contains(&ttl.column))
+                    && follows_renames
+                    && let Some((_, new_name)) =
+                        delta.change.renamed_columns.iter().find(|it| it.0 == ttl.column)
+                {
+                    ttl.column.clone_from(new_name);
+                    info.row_ttl = Some(ttl);
+                }
             });
         }
         let result = delta.get_commit_result();

@@ -1,7 +1,7 @@
 //! The difference between two states.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
 };
 
@@ -78,13 +78,38 @@ pub(super) fn list_replaced_columns(
     if !is_overwrite && parent.definition.schema_hash == state.definition.schema_hash {
         return Ok(Vec::new());
     }
-    let list_columns = |state: &TableState| -> Result<BTreeSet<_>> {
-        let fields = decode_definition(&state.definition)?.fields.into_iter();
-        let columns = fields.filter(|field| field.parent_id < 0);
-        Ok(columns.map(|field| (field.name, field.id, field.logical_type)).collect())
-    };
     let kept_columns = if is_overwrite { BTreeSet::new() } else { list_columns(state)? };
     Ok(list_columns(parent)?.difference(&kept_columns).map(|column| column.0.clone()).collect())
+}
+
+/// The value of [`Change::renamed_columns`], for a commit that is no overwrite.
+pub(super) fn list_renamed_columns(
+    parent: &TableState,
+    state: &TableState,
+) -> Result<Vec<(String, String)>> {
+    if parent.definition.schema_hash == state.definition.schema_hash {
+        return Ok(Vec::new());
+    }
+    let columns = list_columns(state)?.into_iter();
+    let mut new_names: HashMap<_, _> =
+        columns.map(|(name, id, logical_type)| ((id, logical_type), name)).collect();
+    let find_rename = |(old_name, id, logical_type): (String, i32, String)| {
+        let new_name = new_names.remove(&(id, logical_type))?;
+        let had_name = |state: &TableState, name: &String| {
+            state.definition.former_field_names.iter().any(|it| it.0 == id && it.1 == *name)
+        };
+        // A rollback can also bring back a dropped column whose id Lance has reused.
+        let is_rename = had_name(state, &old_name) || had_name(parent, &new_name);
+        (is_rename && old_name != new_name).then_some((old_name, new_name))
+    };
+    Ok(list_columns(parent)?.into_iter().filter_map(find_rename).collect())
+}
+
+/// The name, the field id and the type of each top-level column.
+fn list_columns(state: &TableState) -> Result<BTreeSet<(String, i32, String)>> {
+    let fields = decode_definition(&state.definition)?.fields.into_iter();
+    let columns = fields.filter(|field| field.parent_id < 0);
+    Ok(columns.map(|field| (field.name, field.id, field.logical_type)).collect())
 }
 
 fn is_same_deletions(old: &FragmentState, new: &FragmentState) -> bool {

@@ -43,7 +43,7 @@ pub use unseen_segments::{IndexCorrection, is_index_upkeep};
 use self::{
     change::{
         check_distinct_files, check_row_ids, compute_change, is_backfill, list_deleted_rows,
-        list_replaced_columns,
+        list_renamed_columns, list_replaced_columns,
     },
     file_fields::{check_file_fields, list_former_field_names},
     files::{check_index_files, check_registered_files},
@@ -266,6 +266,9 @@ pub async fn translate_manifest(
     let mut change = compute_change(parent, &state);
     change.is_backfill = is_backfill(parent, &state)?;
     change.replaced_column_names = list_replaced_columns(parent, &state, is_overwrite)?;
+    if !is_overwrite {
+        change.renamed_columns = list_renamed_columns(parent, &state)?;
+    }
     change.staged_manifest_bytes = manifest_file.len() as u32;
     let is_rollback = matches!(permissions.base, Base::Rollback(_));
     if is_rollback {

@@ -9,14 +9,22 @@ use pennon_core::{Error, Result, ensure, error};
 use sqlparser::ast::{BinaryOperator, Expr, Ident, InTarget, UnaryOperator};
 
 use super::{
-    ColumnPath, Filter, Operator, Predicate, columns::get_compared_type, convert_error,
-    literal::Literal, parsing::build_syntax_error,
+    ColumnPath, Filter, Operator, Predicate,
+    ambiguity::{
+        find_literal_ambiguity, find_name_ambiguity, find_quoting_ambiguity, refuse_ambiguity,
+    },
+    columns::get_compared_type,
+    convert_error,
+    literal::Literal,
+    parsing::build_syntax_error,
 };
 use crate::ENGINE_ADVICE;
 
 /// A longer `IN` list is a hash set.
 const MAX_COMPARED_VALUE_COUNT: usize = 8;
 const MAX_QUOTED_CHARACTER_COUNT: usize = 100;
+/// The extension types whose values compare as their storage values do.
+const COMPARED_EXTENSION_NAMES: [&str; 2] = ["arrow.uuid", "arrow.bool8"];
 
 pub(super) fn bind_expression(expression: &Expr, schema: &Schema) -> Result<Filter> {
     let mut binder = Binder { schema, columns: Vec::new() };
@@ -46,6 +54,17 @@ fn find_field<'a>(fields: &'a Fields, name: &Ident) -> Result<(usize, &'a Field)
     Ok((index, field))
 }
 
+fn check_extension(field: &Field) -> Result<()> {
+    match field.extension_type_name() {
+        Some(name) if !COMPARED_EXTENSION_NAMES.contains(&name) => Err(error!(
+            InvalidInput,
+            "column {:?} has the extension type {name}, which a filter can only test with IS NULL; {ENGINE_ADVICE}",
+            field.name()
+        )),
+        _ => Ok(()),
+    }
+}
+
 fn negate_if(is_negated: bool, predicate: Predicate) -> Predicate {
     if is_negated { Predicate::Not(predicate.into()) } else { predicate }
 }
@@ -59,19 +78,22 @@ struct BoundColumn<'a> {
 impl BoundColumn<'_> {
     /// `None` for a null.
     fn convert_literal(&self, expression: &Expr) -> Result<Option<ArrayRef>> {
-        match Literal::from_expression(expression) {
-            None => Err(refuse_expression(expression, "a literal")),
-            Some(Literal::Null) => Ok(None),
-            Some(literal) => literal.convert_for_type(self.field.data_type()).map(Some).ok_or_else(|| {
-                error!(
-                    InvalidInput,
-                    "the filter compares column {:?} of type {} with {}, which is not a value of that type; for a cast, {ENGINE_ADVICE}",
-                    self.field.name(),
-                    self.field.data_type(),
-                    quote_expression(expression)
-                )
-            }),
-        }
+        let literal = match Literal::from_expression(expression) {
+            None => return Err(refuse_expression(expression, "a literal")),
+            Some(Literal::Null) => return Ok(None),
+            Some(literal) => literal,
+        };
+        let value = literal.convert_for_type(self.field.data_type()).ok_or_else(|| {
+            error!(
+                InvalidInput,
+                "the filter compares column {:?} of type {} with {}, which is not a value of that type; for a cast, {ENGINE_ADVICE}",
+                self.field.name(),
+                self.field.data_type(),
+                quote_expression(expression)
+            )
+        })?;
+        refuse_ambiguity(find_literal_ambiguity(&literal, &self.compared_type))?;
+        Ok(Some(value))
     }
 
     fn compare_literal(&self, operator: Operator, literal: Option<ArrayRef>) -> Predicate {
@@ -141,14 +163,15 @@ impl<'a> Binder<'a> {
                 negate_if(*negated, Predicate::All(operands))
             }
             Expr::In { expr, target: InTarget::List(list), negated, global: false } => {
-                negate_if(*negated, self.bind_column(expr)?.bind_list(list)?)
+                list.iter().try_for_each(|value| self.check_quoting(value, false))?;
+                negate_if(*negated, self.bind_compared_column(expr)?.bind_list(list)?)
             }
             Expr::IsNull(operand) | Expr::IsNotNull(operand) => {
                 let is_null = Predicate::IsNull(self.bind_column(operand)?.index);
                 negate_if(matches!(expression, Expr::IsNotNull(_)), is_null)
             }
             Expr::Identifier(_) | Expr::CompoundIdentifier(_) => {
-                let column = self.bind_column(expression)?;
+                let column = self.bind_compared_column(expression)?;
                 let literal = Literal::Boolean(true).convert_for_type(&column.compared_type);
                 let literal =
                     literal.ok_or_else(|| refuse_expression(expression, "a Boolean column"))?;
@@ -168,16 +191,18 @@ impl<'a> Binder<'a> {
         operator: Operator,
         right: &Expr,
     ) -> Result<Predicate> {
+        self.check_quoting(left, true)?;
+        self.check_quoting(right, false)?;
         let is_literal = |operand| Literal::from_expression(operand).is_some();
         let (left, operator, right) = match is_literal(left) {
             true => (right, operator.swap_operands(), left),
             false => (left, operator, right),
         };
-        let left = self.bind_column(left)?;
+        let left = self.bind_compared_column(left)?;
         if is_literal(right) {
             return Ok(left.compare_literal(operator, left.convert_literal(right)?));
         }
-        let right = self.bind_column(right)?;
+        let right = self.bind_compared_column(right)?;
         ensure!(
             left.compared_type == right.compared_type && !left.compared_type.is_nested(),
             InvalidInput,
@@ -188,7 +213,17 @@ impl<'a> Binder<'a> {
         Ok(Predicate::CompareColumns { left: left.index, operator, right: right.index })
     }
 
+    fn check_quoting(&self, operand: &Expr, is_left_operand: bool) -> Result<()> {
+        refuse_ambiguity(find_quoting_ambiguity(operand, is_left_operand, self.schema))
+    }
+
+    fn bind_compared_column(&mut self, expression: &Expr) -> Result<BoundColumn<'a>> {
+        let column = self.bind_column(expression)?;
+        check_extension(column.field).map(|()| column)
+    }
+
     fn bind_column(&mut self, expression: &Expr) -> Result<BoundColumn<'a>> {
+        self.check_quoting(expression, true)?;
         let (column_name, child_names) = match expression {
             Expr::Nested(operand) => return self.bind_column(operand),
             Expr::Identifier(name) => (name, &[][..]),
@@ -196,12 +231,14 @@ impl<'a> Binder<'a> {
             _ => return Err(refuse_expression(expression, "a column")),
         };
         let (column_index, mut field) = find_field(self.schema.fields(), column_name)?;
+        refuse_ambiguity(find_name_ambiguity(column_name))?;
         let mut path = ColumnPath {
             column_name: field.name().clone(),
             column_index,
             child_indexes: Vec::new(),
         };
         for name in child_names {
+            check_extension(field)?;
             let DataType::Struct(children) = field.data_type() else {
                 return Err(refuse_expression(expression, "a field of a struct"));
             };

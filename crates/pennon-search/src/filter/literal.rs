@@ -1,7 +1,7 @@
 //! Converts the literals of a filter for a comparison with a column. No conversion may change the
 //! result of the comparison, except that a number is rounded to the type of a float column.
 
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc};
 
 use arrow::{
     array::{
@@ -11,18 +11,29 @@ use arrow::{
     compute::{CastOptions, cast, cast_with_options},
     datatypes::{DECIMAL256_MAX_PRECISION, DataType, TimeUnit},
 };
-use sqlparser::ast::{Expr, UnaryOperator, Value};
+use sqlparser::ast::{DataType as SqlType, Expr, UnaryOperator, Value};
 
 use super::columns::{get_compared_type, normalize_floats};
 
 /// With this many digits after the point, a `Decimal256` still holds every `Decimal128`.
 const WIDE_SCALE: i8 = 38;
 
+/// The digits after the point of a `TIMESTAMP` with no precision, as in Lance.
+const DEFAULT_TIMESTAMP_PRECISION: usize = 6;
+
+/// The keyword before a string.
+pub(super) enum TimeType {
+    Date,
+    Time,
+    Timestamp { precision: usize },
+}
+
 pub(super) enum Literal {
     Null,
     Boolean(bool),
     Number(String),
     Text(String),
+    Time(TimeType, String),
     Bytes(Vec<u8>),
 }
 
@@ -30,7 +41,19 @@ impl Literal {
     pub fn from_expression(expression: &Expr) -> Option<Self> {
         let value = match expression {
             Expr::Value(value) => &value.value,
-            Expr::TypedString(typed_string) => &typed_string.value.value,
+            Expr::TypedString(typed_string) => {
+                let time_type = match typed_string.data_type {
+                    SqlType::Date => TimeType::Date,
+                    SqlType::Time(None, _) => TimeType::Time,
+                    SqlType::Timestamp(precision @ (None | Some(0 | 3 | 6 | 9)), _) => {
+                        let precision =
+                            precision.map_or(DEFAULT_TIMESTAMP_PRECISION, |it| it as usize);
+                        TimeType::Timestamp { precision }
+                    }
+                    _ => return None,
+                };
+                return Some(Self::Time(time_type, typed_string.value.clone().into_string()?));
+            }
             Expr::Nested(operand) => return Self::from_expression(operand),
             Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
                 let Self::Number(digits) = Self::from_expression(expr)? else { return None };
@@ -60,8 +83,9 @@ impl Literal {
         }
         let data_type = &get_compared_type(column_type);
         match (self, data_type) {
-            (Self::Number(_), _) if *column_type == Float16 => {
-                let rounded = cast(&self.convert_for_type(data_type)?, column_type).ok()?;
+            (Self::Number(digits), _) if *column_type == Float16 => {
+                let value = Float32Array::from(vec![round_to_odd(digits.parse().ok()?)]);
+                let rounded = cast(&value, column_type).ok()?;
                 cast(&rounded, data_type).ok().map(normalize_floats)
             }
             (Self::Boolean(value), Boolean) => Some(Arc::new(BooleanArray::from(vec![*value]))),
@@ -74,8 +98,14 @@ impl Literal {
             (Self::Number(digits), _) if data_type.is_numeric() => {
                 convert_exact_number(digits, data_type)
             }
-            (Self::Text(text), Utf8 | Date32 | Date64 | Time32(_) | Time64(_) | Timestamp(..)) => {
-                convert_text(text, data_type)
+            (Self::Text(text), Utf8 | Date32 | Date64 | Timestamp(..))
+            | (
+                Self::Time(TimeType::Date | TimeType::Timestamp { .. }, text),
+                Date32 | Date64 | Timestamp(..),
+            ) => convert_text(text, data_type),
+            // Arrow takes digits alone for a count of the column's unit.
+            (Self::Text(text) | Self::Time(TimeType::Time, text), Time32(_) | Time64(_)) => {
+                convert_text(text, data_type).filter(|_| text.contains(':'))
             }
             (Self::Bytes(bytes), Binary | LargeBinary) => {
                 cast(&BinaryArray::from(vec![bytes.as_slice()]), data_type).ok()
@@ -85,16 +115,26 @@ impl Literal {
     }
 }
 
+/// An inexact result has an odd last bit, so a second rounding to a float16 does not take it for a tie.
+fn round_to_odd(value: f64) -> f32 {
+    let rounded = value as f32;
+    match value.total_cmp(&rounded.into()) {
+        _ if rounded.to_bits() % 2 == 1 => rounded,
+        Ordering::Less => rounded.next_down(),
+        Ordering::Equal => rounded,
+        Ordering::Greater => rounded.next_up(),
+    }
+}
+
 fn parse_text(text: &str, data_type: &DataType) -> Option<ArrayRef> {
     let options = CastOptions { safe: false, ..Default::default() };
     cast_with_options(&StringArray::from(vec![text]), data_type, &options).ok()
 }
 
-/// The same number without an exponent. `None` if the exponent exceeds the digits of every decimal.
-fn expand_exponent(number: &str) -> Option<String> {
-    let Some((mantissa, exponent)) = number.split_once(['e', 'E']) else {
-        return Some(number.to_owned());
-    };
+/// The same number without an exponent or needless zeros. `None` if the exponent exceeds the digits of
+/// every decimal.
+pub(super) fn expand_exponent(number: &str) -> Option<String> {
+    let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
     let exponent = isize::from(exponent.parse::<i8>().ok()?);
     let (sign, mantissa) = mantissa.split_at(mantissa.starts_with('-').into());
     let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
@@ -125,8 +165,14 @@ fn convert_exact_number(digits: &str, data_type: &DataType) -> Option<ArrayRef> 
     Some(cast(&wide, data_type).ok().filter(is_equal).unwrap_or(wide))
 }
 
+/// Whether a time has more than `digit_count` digits after the point, other than zeros.
+pub(super) fn has_fraction_beyond(text: &str, digit_count: usize) -> bool {
+    let fraction = text.split_once('.').map_or("", |(_, rest)| rest).bytes();
+    fraction.take_while(u8::is_ascii_digit).skip(digit_count).any(|it| it != b'0')
+}
+
 /// A time with no offset is in UTC. `None` if the text is more precise than `data_type`.
-fn convert_text(text: &str, data_type: &DataType) -> Option<ArrayRef> {
+pub(super) fn convert_text(text: &str, data_type: &DataType) -> Option<ArrayRef> {
     use {DataType::*, TimeUnit::*};
     let (parsed_type, unit) = match *data_type {
         Timestamp(unit, _) => (Timestamp(unit, None), unit),
@@ -140,8 +186,7 @@ fn convert_text(text: &str, data_type: &DataType) -> Option<ArrayRef> {
         Microsecond => 6,
         Nanosecond => 9,
     };
-    let fraction = text.split_once('.').map_or("", |(_, rest)| rest).bytes();
-    if fraction.take_while(u8::is_ascii_digit).skip(max_fraction_length).any(|it| it != b'0') {
+    if has_fraction_beyond(text, max_fraction_length) {
         return None;
     }
     let value = parse_text(text, &parsed_type)?;

@@ -1,7 +1,9 @@
 //! SQL filters, bound to a schema and evaluated on Arrow arrays with three-valued logic.
 
+mod ambiguity;
 mod binding;
 mod columns;
+mod expiry;
 mod literal;
 mod parsing;
 #[cfg(test)]

@@ -21,10 +21,10 @@ const KEYWORDS: [Keyword; 9] = {
     use Keyword::*;
     [AND, BETWEEN, FALSE, IN, IS, NOT, NULL, OR, TRUE]
 };
-/// These are keywords before a string.
+/// These are keywords before a string, or before a precision and a string.
 const TYPE_KEYWORDS: [Keyword; 3] = [Keyword::DATE, Keyword::TIME, Keyword::TIMESTAMP];
 
-/// As in Lance, backticks enclose a name, and double quotes a string.
+/// As in pylance, backticks enclose a name, and double quotes a string.
 #[derive(Debug)]
 struct LanceDialect;
 
@@ -60,7 +60,17 @@ pub(super) fn parse_expression(text: &str) -> Result<Expr> {
     tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
     let mut operator_count = 0;
     for index in 0..tokens.len() {
-        let precedes_string = matches!(tokens.get(index + 1), Some(Token::SingleQuotedString(_)));
+        let precedes_string = matches!(
+            tokens[index + 1..],
+            [Token::SingleQuotedString(_), ..]
+                | [
+                    Token::LParen,
+                    Token::Number(..),
+                    Token::RParen,
+                    Token::SingleQuotedString(_),
+                    ..
+                ]
+        );
         let follows_comma = index > 0 && tokens[index - 1] == Token::Comma;
         match &mut tokens[index] {
             Token::Word(word) if TYPE_KEYWORDS.contains(&word.keyword) && precedes_string => {}

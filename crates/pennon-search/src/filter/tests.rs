@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
-use arrow::{array::*, datatypes::*};
-use pennon_core::{ErrorKind, Result};
+use arrow::{array::*, compute::cast, datatypes::*};
+use pennon_core::{ErrorKind, Result, RowTtl};
 
 use super::{ColumnValues, Filter};
 
@@ -18,7 +18,7 @@ fn build_batch() -> RecordBatch {
     let kinds: DictionaryArray<Int8Type> = ["x", "y", "x", "it's"].into_iter().collect();
     let digests =
         FixedSizeBinaryArray::try_from_iter([[1, 2], [3, 4], [0, 0], [1, 2]].iter()).unwrap();
-    let columns: [(_, ArrayRef); 12] = [
+    let columns: [(_, ArrayRef); 14] = [
         ("n", Arc::new(Int32Array::from(vec![Some(1), Some(2), None, Some(-4)]))),
         ("Other n", Arc::new(Int32Array::from(vec![1, 1, 1, 1]))),
         ("large", Arc::new(UInt64Array::from(vec![u64::MAX, u64::MAX - 1, 0, 1]))),
@@ -32,6 +32,11 @@ fn build_batch() -> RecordBatch {
             "timestamp",
             Arc::new(TimestampSecondArray::from(vec![0, 60, 3600, 86_400]).with_timezone("UTC")),
         ),
+        (
+            "local",
+            Arc::new(TimestampNanosecondArray::from(vec![0, 1, 2, 3]).with_timezone("Asia/Seoul")),
+        ),
+        ("current_date", Arc::new(NullArray::new(4))),
         ("date", Arc::new(Date32Array::from(vec![0, 1, 2, 3]))),
         ("nothing", Arc::new(NullArray::new(4))),
     ];
@@ -99,7 +104,7 @@ fn literals_are_compared_without_loss() {
         ("n < 99999999999", &[0, 1, 3]),
         ("n NOT BETWEEN -4 AND 1", &[1]),
         ("large = 18446744073709551615", &[0]),
-        ("large > 18446744073709551614.5", &[0]),
+        ("large > 18446744073709551614 AND large < 1e30", &[0]),
         ("large > -1", &[0, 1, 2, 3]),
         ("score = 0.1", &[0]),
         ("score = -0.0", &[1, 2]),
@@ -127,7 +132,7 @@ fn other_expressions_are_refused_with_the_way_through_lance() {
         "kind = 1",
         "n",
         "n = score",
-        "\"n\" = 1",
+        "kind = DATE '1970-01-01'",
         "n = 1; n = 2",
         "n IN (SELECT 1)",
         "timestamp < '1970-01-01 00:00:00.5'",
@@ -145,6 +150,52 @@ fn other_expressions_are_refused_with_the_way_through_lance() {
     let long_chain = format!("flag{}", " OR flag".repeat(20_000));
     assert_eq!(select_rows(&long_chain).unwrap_err().kind, ErrorKind::LimitExceeded);
     assert_eq!(select_rows(&format!("flag{}", " OR flag".repeat(512))).unwrap(), [0, 3]);
+}
+
+#[test]
+fn literal_that_lance_reads_otherwise_is_refused_with_another_spelling() {
+    for (text, spelling) in [
+        ("large > 18446744073709551614.5", "an integer"),
+        ("n IN (1, 1.00000000000000000001)", "an integer"),
+        ("score = 1.0000000596046448", "float32"),
+        ("timestamp = '1970-01-01 00:00:60'", "leap second"),
+        ("Current_Date IS NULL", "`Current_Date`"),
+        ("timestamp < DATE '1970-01-01 01:00:00'", "TIMESTAMP"),
+        ("local < DATE '1970-01-02'", "+00:00"),
+        ("local < '1970-01-01 01:00:00'", "+00:00"),
+        ("local < TIMESTAMP '1970-01-01 00:00:00.000000002Z'", "TIMESTAMP(9)"),
+        ("\"n\" = 1", "`n`"),
+        ("\"knid\" != kind", "`knid`"),
+        ("kind IN ('x', \"Kind\")", "'Kind'"),
+    ] {
+        let error = select_rows(text).unwrap_err();
+        assert!(
+            error.kind == ErrorKind::InvalidInput && error.message.contains(spelling),
+            "{error}"
+        );
+    }
+    check_cases(&[("local < TIMESTAMP(9) '1970-01-01 09:00:00.000000002+09:00'", &[0, 1])]);
+}
+
+#[test]
+fn time_to_live_of_any_length_selects_the_older_rows() {
+    const YEAR_S: i64 = 365 * 86_400;
+    let times = TimestampSecondArray::from(vec![-200 * YEAR_S, -YEAR_S, YEAR_S]);
+    let seconds = cast(&times, &DataType::Int64).unwrap();
+    let nanoseconds = DataType::Timestamp(TimeUnit::Nanosecond, Some("+09:00".into()));
+    let types = [times.data_type().clone(), nanoseconds, DataType::Date32, DataType::Date64];
+    let mut arrays = Vec::from(types.map(|data_type| cast(&times, &data_type).unwrap()));
+    arrays.extend([cast(&seconds, &DataType::Float64).unwrap(), seconds]);
+    for array in arrays {
+        let batch = RecordBatch::try_from_iter([("at", array.clone())]).unwrap();
+        for (year_count, expected_count) in [(1, 3), (10, 2), (100, 1), (1000, 0), (u64::MAX, 0)] {
+            let ttl =
+                RowTtl { column: "at".into(), ttl_s: year_count.saturating_mul(YEAR_S as u64) };
+            let filter = Filter::select_expired_rows(&ttl, 10 * YEAR_S as u64, batch.schema_ref());
+            let is_match = filter.unwrap().evaluate(&[ColumnValues::new(array.clone())], 3);
+            assert_eq!(is_match.unwrap().count_set_bits(), expected_count, "{array:?}, {ttl:?}");
+        }
+    }
 }
 
 #[test]

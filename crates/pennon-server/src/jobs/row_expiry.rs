@@ -6,14 +6,11 @@ use std::{
     time::Duration,
 };
 
-use arrow::{
-    datatypes::{DataType, Schema},
-    temporal_conversions::timestamp_s_to_datetime,
-};
 use futures::{StreamExt, stream::FuturesUnordered};
 use imbl::ordmap::DiffItem;
-use pennon_core::{ClusterMetadata, Result, RowTtl, TableId, error};
+use pennon_core::{ClusterMetadata, Result, RowTtl, TableId};
 use pennon_proto::service::VersionSelector;
+use pennon_search::Filter;
 use pennon_transport::read_unix_time_ms;
 use tokio::time::{Instant, interval};
 
@@ -138,9 +135,7 @@ impl RowExpiry {
         let catalog = &self.cluster.catalog;
         // One clock that is ahead deletes no row early.
         let now_s = catalog.get_reported_time_ms().min(read_unix_time_ms()) / 1000;
-        let condition = build_table_condition(&self.tables, table_id, &ttl, now_s).await?;
-        let delete =
-            self.writer.delete_expired_rows(table_id, &condition, MAX_COMMIT_ROW_COUNT, &ttl);
+        let delete = self.writer.delete_expired_rows(table_id, now_s, MAX_COMMIT_ROW_COUNT, &ttl);
         let row_count = match Box::pin(delete).await {
             Err(_) if find_ttl(&catalog.get_metadata(), table_id) != Some(&ttl) => 0,
             result => result?,
@@ -152,46 +147,8 @@ impl RowExpiry {
 
 /// Fails unless the latest schema of the table has a column for `ttl`.
 pub async fn check_ttl(tables: &Arc<TableRegistry>, table_id: TableId, ttl: &RowTtl) -> Result<()> {
-    build_table_condition(tables, table_id, ttl, 0).await.map(drop)
-}
-
-async fn build_table_condition(
-    tables: &Arc<TableRegistry>,
-    table_id: TableId,
-    ttl: &RowTtl,
-    now_s: u64,
-) -> Result<String> {
     let table = tables.open_table(table_id).await?;
     tables.resolve_version(&table, VersionSelector::Latest).await?;
-    build_condition(table.get_schema(&table.get_head_definition())?.codec.get_schema(), ttl, now_s)
-}
-
-/// The filter of the rows that have expired at the Unix time `now_s`.
-fn build_condition(
-    schema: &Schema,
-    RowTtl { column, ttl_s }: &RowTtl,
-    now_s: u64,
-) -> Result<String> {
-    let (_, field) = schema.fields().find(column).ok_or_else(|| {
-        error!(ColumnNotFound, "the table has no column {column:?} for its time to live")
-    })?;
-    let expiry_s = now_s.checked_sub(*ttl_s);
-    let time = expiry_s.and_then(|time_s| timestamp_s_to_datetime(time_s as i64));
-    let literal = match field.data_type() {
-        DataType::Timestamp(..) => time.map(|time| format!("'{time}'")),
-        DataType::Date32 | DataType::Date64 => time.map(|time| format!("'{}'", time.date())),
-        DataType::Int32
-        | DataType::UInt32
-        | DataType::Int64
-        | DataType::UInt64
-        | DataType::Float64 => expiry_s.map(|time_s| time_s.to_string()),
-        data_type => {
-            return Err(error!(
-                InvalidInput,
-                "column {column:?} has type {data_type}, but a time to live needs a timestamp, a date, or Unix seconds as a float64 or an integer of 32 or 64 bits"
-            ));
-        }
-    };
-    Ok(literal
-        .map_or("FALSE".into(), |literal| format!("`{}` < {literal}", column.replace('`', "``"))))
+    let schemas = table.get_schema(&table.get_head_definition())?;
+    Filter::select_expired_rows(ttl, 0, schemas.codec.get_schema()).map(drop)
 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pennon_core::{
-    CommitRequest, CommitResult, Conflict, Error, ErrorKind, KeyList, Result, TableId, TableState,
-    TransactionId, Version, ensure,
+    CommitRequest, CommitResult, Conflict, Error, ErrorKind, Intent, KeyList, Result, TableId,
+    TableState, TransactionId, Version, ensure, stored_format::FormatVersion,
 };
 use pennon_lance::{
     RowTransaction, TranslatedCommit, translate_manifest, translate_row_transaction,
@@ -46,6 +46,11 @@ pub(super) async fn prepare_staged_manifest(
         let translate = async {
             let mut commit =
                 translate_manifest(&parent, manifest, keeps_own_manifest, source.clone()).await?;
+            if let Intent::Lance { change, .. } = &mut commit.intent
+                && !source.committer.cluster.catalog.has_cluster_version(FormatVersion::V7)
+            {
+                change.renamed_columns.clear();
+            }
             if commit.is_edit {
                 source.check_files_follow_restore(&parent)?;
             }

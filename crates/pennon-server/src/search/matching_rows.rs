@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use pennon_core::{FragmentId, FragmentState, Result, RowId, TableState, Version};
+use pennon_core::{FragmentId, FragmentState, Result, RowId, RowTtl, TableState, Version};
 use pennon_proto::service::VersionSelector;
 use pennon_search::Filter;
 use roaring::RoaringBitmap;
@@ -23,15 +23,21 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A step that is refused or times out is repeated for this long. It keeps the blocks that it has read.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// It is bound to the schema of each version at which it is evaluated.
+pub enum Condition {
+    Sql(String),
+    Expiry { ttl: RowTtl, now_s: u64 },
+}
+
 pub struct MatchingRows {
-    condition: Arc<str>,
+    condition: Arc<Condition>,
     schema_hash: u64,
     /// The matching offsets of the rows that were live in each evaluated state.
     fragments: HashMap<FragmentId, (FragmentState, RoaringBitmap)>,
 }
 
 impl MatchingRows {
-    pub fn new(condition: &str) -> Self {
+    pub fn new(condition: Condition) -> Self {
         Self { condition: condition.into(), schema_hash: 0, fragments: HashMap::default() }
     }
 
@@ -46,10 +52,10 @@ impl MatchingRows {
     ) -> Result<(Version, Vec<RowId>)> {
         loop {
             let version = pinned_version.unwrap_or_else(|| table.get_version());
-            let state = searcher.tables.get_table_state(table, version).await?;
+            let state = searcher.tables.get_base_state(table, version).await?;
             self.forget_changed_fragments(&state);
             let (step, is_complete) = self.plan_step(&state);
-            for (fragment, offsets) in self.evaluate_step(searcher, &state, step).await? {
+            for (fragment, offsets) in self.evaluate_step(searcher, table, &state, step).await? {
                 self.fragments.insert(fragment.fragment.id, (fragment, offsets));
             }
             let match_count: u64 = self.fragments.values().map(|it| it.1.len()).sum();
@@ -97,18 +103,25 @@ impl MatchingRows {
     async fn evaluate_step(
         &self,
         searcher: &Arc<Searcher>,
+        table: &Table,
         state: &TableState,
         step: Vec<FragmentState>,
     ) -> Result<Vec<(FragmentState, RoaringBitmap)>> {
-        let (version, deadline) =
-            (VersionSelector::Pinned(state.version), Instant::now() + RETRY_TIMEOUT);
+        let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
+            let version = VersionSelector::Pinned(table.get_version());
+            let fragments = step.iter().map(|it| (it.fragment.id, it.clone())).collect();
+            let step_state = TableState { fragments, ..state.clone() };
             let (condition, step) = (self.condition.clone(), step.clone());
             let evaluate = |table: Arc<PinnedTable>| async move {
-                let mut table = Arc::into_inner(table).expect("the table was opened for this call");
-                table.state.fragments =
-                    step.iter().map(|it| (it.fragment.id, it.clone())).collect();
-                let filter = Filter::parse(&condition, table.source.schemas.codec.get_schema())?;
+                let table = table.open_base_state(step_state)?;
+                let schema = table.source.schemas.codec.get_schema();
+                let filter = match &*condition {
+                    Condition::Sql(text) => Filter::parse(text, schema)?,
+                    Condition::Expiry { ttl, now_s } => {
+                        Filter::select_expired_rows(ttl, *now_s, schema)?
+                    }
+                };
                 let selection = Selection::new(&table, Some(&filter)).await?;
                 let add_offsets =
                     |state: &FragmentState| (state.clone(), selection.list_offsets(state));

@@ -34,7 +34,7 @@ use pennon_search::{ENGINE_ADVICE, Filter, Query, VectorColumn};
 use pennon_transport::{Body, encode_message};
 use tokio::{sync::Semaphore, time::timeout};
 
-pub use self::matching_rows::MatchingRows;
+pub use self::matching_rows::{Condition, MatchingRows};
 use self::{
     cache::{CacheKey, SearchCache},
     nearest_rows::{NearestRows, encode_hit_rows},

@@ -14,6 +14,7 @@ use pennon_core::{
 use pennon_index::{FRAGMENT_BYTES, locate_snapshot_row_ids};
 use pennon_proto::service::{FetchReply, FetchRequest, RowSelector, VersionSelector};
 use pennon_search::VectorColumn;
+use pennon_store::Priority;
 use roaring::RoaringBitmap;
 
 use super::{
@@ -22,7 +23,7 @@ use super::{
 };
 use crate::{
     fetch::FetchOrigin,
-    pages::{RowReference, RowSource, measure_chunk},
+    pages::{LoadOptions, LoadUnit, RowBuffer, RowReference, RowSource, measure_chunk},
     tables::Table,
 };
 
@@ -98,6 +99,8 @@ pub struct PinnedTable {
     pub state: TableState,
     pub source: RowSource,
     pub recent_versions: Cached<RecentVersions>,
+    /// Whether `state` is the base of a write, which stays usable after its version has expired.
+    is_write_base: bool,
 }
 
 pub fn get_row_id(row: &RowReference) -> RowId {
@@ -136,7 +139,19 @@ impl PinnedTable {
         recent_versions: Cached<RecentVersions>,
     ) -> Result<Arc<Self>> {
         let source = table.get_row_source(&state.definition)?;
-        Ok(Arc::new(Self { searcher, table, state, source, recent_versions }))
+        Ok(Arc::new(Self { searcher, table, state, source, recent_versions, is_write_base: false }))
+    }
+
+    /// The same table at `state`, which a write has read.
+    pub fn open_base_state(&self, state: TableState) -> Result<Self> {
+        Ok(Self {
+            searcher: self.searcher.clone(),
+            table: self.table.clone(),
+            source: self.table.get_row_source(&state.definition)?,
+            state,
+            recent_versions: self.recent_versions.clone(),
+            is_write_base: true,
+        })
     }
 
     /// The error for a search that has missed an index file. The version may have expired, or a segment
@@ -267,7 +282,13 @@ impl PinnedTable {
                 known_schema_hash: Some(self.state.definition.schema_hash),
             };
             let fetch = self.searcher.fetcher.answer_fetch(&request, FetchOrigin::Client, None);
-            let reply = FetchReply::decode(fetch.boxed().await?.into_bytes())?;
+            let reply = match fetch.boxed().await {
+                Err(error) if error.kind == ErrorKind::VersionNotFound && self.is_write_base => {
+                    let rows = self.load_expired_rows(&references, rows).boxed().await?;
+                    return Ok((references, rows));
+                }
+                reply => FetchReply::decode(reply?.into_bytes())?,
+            };
             for (row, fetched) in rows.iter_mut().filter(|row| row.is_none()).zip(reply.iter_rows())
             {
                 *row = fetched.map(|(_, row)| reply.share_row(row));
@@ -277,5 +298,32 @@ impl PinnedTable {
             error!(Internal, "a fetch lacks a row that is live at version {}", self.state.version)
         })?;
         Ok((references, rows))
+    }
+
+    /// No node answers a fetch of an expired version, so this loads what `cached_rows` lacks from the files.
+    async fn load_expired_rows(
+        &self,
+        references: &[RowReference],
+        cached_rows: Vec<Option<Bytes>>,
+    ) -> Result<Vec<Bytes>> {
+        let mut buffer = RowBuffer::new(&self.searcher.runtime.memory, references.len(), None);
+        buffer.store_rows(0, cached_rows)?;
+        let options = LoadOptions { priority: Priority::Prefetch, admission: Admission::Scan };
+        let pages = &self.searcher.pages;
+        let load = pages.load_missing_rows(
+            &self.source,
+            references,
+            &mut buffer,
+            options,
+            LoadUnit::Extent,
+        );
+        match load.await.and_then(|()| self.table.check_not_purged(self.state.version)) {
+            Err(cause)
+                if matches!(cause.kind, ErrorKind::NotFound | ErrorKind::VersionNotFound) =>
+            {
+                Err(error!(Expired, "base version {} has expired: {cause}", self.state.version))
+            }
+            result => result.map(|()| buffer.finish().0),
+        }
     }
 }

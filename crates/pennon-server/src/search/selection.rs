@@ -7,7 +7,7 @@ use arrow::{
 use foldhash::HashMap;
 use futures::{StreamExt, stream::FuturesUnordered};
 use pennon_cache::Admission;
-use pennon_core::{FragmentId, FragmentState, Result, ensure, error};
+use pennon_core::{ErrorKind, FragmentId, FragmentState, Result, ensure, error};
 use pennon_search::{ColumnPath, ColumnValues, ENGINE_ADVICE, Filter, VectorColumn};
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::xxh3_128;
@@ -17,7 +17,10 @@ use super::{
     fragment_blocks::{BlockValue, FragmentBlock, list_live_offsets},
     pinned_table::PinnedTable,
 };
-use crate::{pages::estimate_row_bytes, runtime::TrackedMemory};
+use crate::{
+    pages::{RowReference, estimate_row_bytes},
+    runtime::TrackedMemory,
+};
 
 /// Bounds the time of a filter, which is evaluated for every row.
 const MAX_FILTERED_ROW_COUNT: u64 = 32 << 20;
@@ -54,21 +57,23 @@ impl Matches {
         let indexes: Vec<_> =
             paths.iter().flat_map(ColumnPath::iter_indexes).flat_map(usize::to_le_bytes).collect();
         let columns_hash = xxh3_128(&indexes);
-        let mut add_block = |state: &FragmentState, block: FragmentBlock, columns: Columns| {
+        let evaluate_block = |block: &FragmentBlock, columns: Columns| {
             let is_match = filter.evaluate(&columns.value, block.offsets.len())?;
             let mut offsets =
                 RoaringBitmap::from_lsb0_bytes(block.offsets.start, &is_match.sliced());
             // The padding of the last byte is undefined.
             offsets.remove_range(block.offsets.end..);
-            *matches.entry(state.fragment.id).or_default() |= offsets;
-            Result::Ok(())
+            Result::Ok(offsets)
+        };
+        let mut add_offsets = |state: &FragmentState, offsets: RoaringBitmap| {
+            *matches.entry(state.fragment.id).or_default() |= offsets
         };
         let mut loads = FuturesUnordered::new();
         for state in table.state.fragments.values() {
             for block in table.iter_blocks(state) {
                 let key = table.build_key(Item::FilterColumns(block.id, columns_hash));
                 if let Some(columns) = table.find_block_value(state, key) {
-                    add_block(state, block, columns)?;
+                    add_offsets(state, evaluate_block(&block, columns)?);
                     tokio::task::coop::consume_budget().await;
                     continue;
                 }
@@ -78,18 +83,23 @@ impl Matches {
                 loads.push(Box::pin(async move {
                     let read =
                         |live_offsets| read_columns(table, state, &block, live_offsets, paths);
-                    let columns = table.load_block_value(state, &block, key, read).await?;
-                    Result::Ok((state, block, columns))
+                    let offsets = match table.load_block_value(state, &block, key, read).await {
+                        Err(error) if error.kind == ErrorKind::LimitExceeded => {
+                            evaluate_uncached_block(table, state, &block, filter).await?
+                        }
+                        columns => evaluate_block(&block, columns?)?,
+                    };
+                    Result::Ok((state, offsets))
                 }));
                 while loads.len() >= max_count
-                    && let Some((state, block, columns)) = loads.next().await.transpose()?
+                    && let Some((state, offsets)) = loads.next().await.transpose()?
                 {
-                    add_block(state, block, columns)?;
+                    add_offsets(state, offsets);
                 }
             }
         }
-        while let Some((state, block, columns)) = loads.next().await.transpose()? {
-            add_block(state, block, columns)?;
+        while let Some((state, offsets)) = loads.next().await.transpose()? {
+            add_offsets(state, offsets);
         }
         for state in table.state.fragments.values() {
             let offsets = matches.entry(state.fragment.id).or_default();
@@ -136,6 +146,53 @@ impl Selection {
     }
 }
 
+/// Calls `visit` with consecutive rows of `offsets`, and an array of their values for each of `paths`. The
+/// first call has no rows.
+async fn read_values(
+    table: &PinnedTable,
+    state: &FragmentState,
+    offsets: RoaringBitmap,
+    paths: &[ColumnPath],
+    mut visit: impl FnMut(&[RowReference], Vec<ArrayRef>) -> Result<()> + Send,
+) -> Result<()> {
+    let mut names: Vec<_> = paths.iter().map(|path| path.column_name.clone()).collect();
+    names.sort_unstable();
+    names.dedup();
+    let projection = table.source.schemas.codec.project(&names)?;
+    let mut visit_rows = |references: &[RowReference], rows: &[bytes::Bytes]| {
+        let rows: Vec<_> =
+            rows.iter().map(|row| projection.project_row(row)).collect::<Result<_>>()?;
+        let batch = projection.get_codec().decode_rows(&rows)?;
+        visit(
+            references,
+            paths.iter().map(|path| path.extract_values(&batch)).collect::<Result<_>>()?,
+        )
+    };
+    visit_rows(&[], &[])?;
+    let references = table.iter_references(&state.fragment, offsets);
+    table.read_rows(Box::new(references), Admission::Scan, visit_rows).await
+}
+
+/// The matching offsets of a block whose columns exceed an entry of the cache. A block is sized by its
+/// files, which may be compressed.
+async fn evaluate_uncached_block(
+    table: &PinnedTable,
+    state: &FragmentState,
+    block: &FragmentBlock,
+    filter: &Filter,
+) -> Result<RoaringBitmap> {
+    let (live_offsets, mut offsets) =
+        (list_live_offsets(state, block.offsets.clone()), RoaringBitmap::new());
+    let read =
+        read_values(table, state, live_offsets, filter.get_columns(), |references, arrays| {
+            let columns = Vec::from_iter(arrays.into_iter().map(ColumnValues::new));
+            let is_match = filter.evaluate(&columns, references.len())?;
+            offsets.extend(is_match.set_indices().map(|index| references[index].offset));
+            Ok(())
+        });
+    read.await.map(|()| offsets)
+}
+
 /// An array for each of `paths`, with a value for each offset of `block`, and their size.
 async fn read_columns(
     table: &PinnedTable,
@@ -147,18 +204,10 @@ async fn read_columns(
     if paths.is_empty() {
         return Ok((Vec::new(), 0));
     }
-    let mut names: Vec<_> = paths.iter().map(|path| path.column_name.clone()).collect();
-    names.sort_unstable();
-    names.dedup();
-    let projection = table.source.schemas.codec.project(&names)?;
     let (mut parts, mut size_bytes) = (vec![Vec::new(); paths.len()], 0);
     let mut memory = table.searcher.runtime.memory.track(0);
-    let mut add_rows = |rows: &[bytes::Bytes]| {
-        let rows: Vec<_> =
-            rows.iter().map(|row| projection.project_row(row)).collect::<Result<_>>()?;
-        let batch = projection.get_codec().decode_rows(&rows)?;
-        for (path, parts) in paths.iter().zip(&mut parts) {
-            let values = path.extract_values(&batch)?;
+    let read = read_values(table, state, live_offsets.clone(), paths, |_, arrays| {
+        for (values, parts) in arrays.into_iter().zip(&mut parts) {
             size_bytes += values.get_array_memory_size();
             parts.push(values);
         }
@@ -167,13 +216,11 @@ async fn read_columns(
         ensure!(
             size_bytes <= table.searcher.cache.max_entry_bytes,
             LimitExceeded,
-            "the filter's columns {names:?} are too large for the node's search memory; {ENGINE_ADVICE}"
+            "the filter's columns exceed an entry of the search cache"
         );
         Ok(())
-    };
-    add_rows(&[])?;
-    let references = table.iter_references(&state.fragment, live_offsets.clone());
-    table.read_rows(Box::new(references), Admission::Scan, |_, rows| add_rows(rows)).await?;
+    });
+    read.await?;
     let mut positions = vec![None; block.offsets.len()];
     for (position, offset) in (0..).zip(live_offsets) {
         positions[(offset - block.offsets.start) as usize] = Some(position);

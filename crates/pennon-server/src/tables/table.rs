@@ -152,7 +152,7 @@ impl Table {
     }
 
     #[inline]
-    pub(super) fn check_not_purged(&self, version: Version) -> Result<()> {
+    pub(crate) fn check_not_purged(&self, version: Version) -> Result<()> {
         let first_version = self.get_first_version();
         pennon_core::ensure!(
             version >= first_version,

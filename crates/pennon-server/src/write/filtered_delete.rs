@@ -14,7 +14,7 @@ use super::{
     keys::KeyListSize,
     memory::run_step,
 };
-use crate::search::MatchingRows;
+use crate::search::{Condition, MatchingRows};
 
 /// Which of the matching rows one commit deletes.
 #[derive(Clone, Copy)]
@@ -28,7 +28,7 @@ impl Write<'_> {
     /// `None` if `scope` is limited and no row matches. Otherwise it also returns the number of rows.
     pub async fn delete_matching_rows(
         &self,
-        condition: &str,
+        condition: Condition,
         scope: DeleteScope,
     ) -> Result<Option<(CommitResult, usize)>> {
         self.pass_read_barrier().await?;
@@ -83,12 +83,12 @@ impl Write<'_> {
 }
 
 impl Writer {
-    /// Deletes up to `max_row_count` of the rows that match `condition`, for no client. Returns their
-    /// number. It commits nothing if there are none, or once the table no longer has `ttl`.
+    /// Deletes up to `max_row_count` of the rows that have expired at `now_s`, for no client. Returns
+    /// their number. It commits nothing if there are none, or once the table no longer has `ttl`.
     pub(crate) async fn delete_expired_rows(
         self: &Arc<Self>,
         table_id: TableId,
-        condition: &str,
+        now_s: u64,
         max_row_count: usize,
         ttl: &RowTtl,
     ) -> Result<usize> {
@@ -98,6 +98,7 @@ impl Writer {
         let options = WriteOptions { table_id, writer_id: rand::random(), base_version: None };
         let mut write = Write::start(self, &transaction, options).await?;
         write.row_ttl = Some(ttl);
+        let condition = Condition::Expiry { ttl: ttl.clone(), now_s };
         let delete = write.delete_matching_rows(condition, DeleteScope::AtMost(max_row_count));
         Ok(transaction.supervise(delete).await?.map_or(0, |(_, row_count)| row_count))
     }

@@ -105,7 +105,8 @@ pub async fn write_rows(
                         hash_options(options),
                     ));
                     let write = Write::start(&writer, &transaction, options).await?;
-                    let delete = write.delete_matching_rows(&condition, DeleteScope::AllRows);
+                    let condition = crate::search::Condition::Sql(condition);
+                    let delete = write.delete_matching_rows(condition, DeleteScope::AllRows);
                     Ok(delete.boxed().await?.expect("a delete of all matches commits").0)
                 }
                 Err(RowlessWrite::AddColumns(schema)) => {
