@@ -241,6 +241,61 @@ def test_sign_codes_spare_most_vectors_and_keep_the_recall(
     )
 
 
+def write_outlier(vectors, generator):
+    vectors[11] = -1e15 if vectors.dtype != np.float16 else -60_000
+
+
+def write_wide_dimension(vectors, generator):
+    vectors[:, 0] += 3000 * generator.integers(2, size=len(vectors))
+
+
+def write_near_duplicates(vectors, generator):
+    vectors[:3000] = vectors[0] + 0.003 * generator.normal(size=vectors[:3000].shape)
+
+
+@pytest.mark.parametrize("change", [write_outlier, write_wide_dimension, write_near_duplicates])
+@pytest.mark.parametrize(
+    ("metric", "element_type"), [("l2", np.float32), ("dot", np.float64), ("l2", np.float16)]
+)
+def test_coarse_codes_hide_no_near_row(
+    cluster, database, unique_name, generator, change, metric, element_type
+):
+    vectors = generator.normal(size=(4000, DIMENSION)).astype(element_type)
+    change(vectors, generator)
+    column = pa.FixedSizeListArray.from_arrays(pa.array(vectors.ravel()), DIMENSION)
+    table = database.create_table(unique_name, pa.table({"id": range(4000), "vector": column}))
+    build_index(table, "IVF_SQ", metric=metric)
+    wait_for_index_scans(cluster, table, vectors[0])
+    for query in vectors[:10]:
+        hits, expected = table.search(query, nprobes=10_000), table.search(query, exact=True)
+        assert hits["_distance"] == expected["_distance"]
+
+
+def test_default_metric_is_that_of_a_requested_index_and_must_be_unique(table, rows):
+    query = rows.vectors[0]
+    with table.pause_compaction():
+        table.create_index("vector", "IVF_FLAT", metric="dot")
+        rows.check_hits(table.search(query), query, 10, "dot", None)
+        table.create_index("vector", "IVF_FLAT", name="other", metric="cosine")
+        with pytest.raises(pennon.InvalidInputError, match="set metric"):
+            table.search(query)
+        rows.check_hits(table.search(query, metric="l2"), query, 10, "l2", None)
+
+
+@pytest.mark.parametrize("options", [{}, {"nprobes": 1}, {"filter": "id < 600"}])
+def test_pages_have_each_row_once(cluster, table, rows, options):
+    build_index(table, "IVF_FLAT")
+    wait_for_index_scans(cluster, table, rows.vectors[0])
+    body, ids = {"k": 150, "vector": rows.vectors[0].tolist(), "columns": ["id"], **options}, []
+    for offset in range(0, 4150, 150):
+        request = json.dumps(body | {"offset": offset}).encode()
+        file, _ = cluster.api.send("POST", f"/v1/table/{table.name}/query", request)
+        page = pa.ipc.open_file(file).read_all()
+        assert page == page.sort_by("_distance")
+        ids += page["id"].to_pylist()
+    assert sorted(ids) == list(range(600 if "filter" in options else 4000))
+
+
 def test_distance_replaces_a_stored_column_of_its_name(cluster, database, unique_name, table, rows):
     hits = table.search(rows.vectors[0], 5).drop("_rowid")
     hit_table, query = database.create_table(f"{unique_name}_hits", hits), hits["vector"][4]

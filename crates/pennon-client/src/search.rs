@@ -29,7 +29,7 @@ impl Table {
         let (unknown_version_count, known_schema) =
             (self.count_unknown_versions(), self.entry.schema.load_full());
         let known_schema_hash = known_schema.as_ref().map(|schema| schema.hash);
-        let message = SearchRequest { table_id, version, query, known_schema_hash };
+        let message = SearchRequest { table_id, version, query, known_schema_hash, offset: 0 };
         let placement = router.get_placement(&self.entry).await?;
         let request = Request::new_read(router, method::SEARCH, &message)?;
         let request =

@@ -47,9 +47,11 @@ pub(crate) fn list_requests(
 
 /// Whether the table has an index, or may have a request for one. It decodes nothing.
 pub fn may_have_indexes(state: &TableState) -> bool {
-    let manifest = &state.definition.lance_manifest;
-    !state.indices.is_empty()
-        || memchr::memmem::find(manifest, REQUEST_KEY_PREFIX.as_bytes()).is_some()
+    !state.indices.is_empty() || may_have_requests(&state.definition)
+}
+
+pub(crate) fn may_have_requests(definition: &TableDefinition) -> bool {
+    memchr::memmem::find(&definition.lance_manifest, REQUEST_KEY_PREFIX.as_bytes()).is_some()
 }
 
 /// `definition` with the request for index `name` set or removed, and the same change for a transaction.

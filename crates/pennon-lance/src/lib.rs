@@ -93,4 +93,6 @@ pub use translate::{
     translate_manifest, translate_row_transaction,
 };
 pub use value_limit::{LimitedSource, ValueLimit};
-pub use vector_index::{IvfFiles, IvfModel, IvfPartitions, VectorSegment, list_vector_segments};
+pub use vector_index::{
+    IvfFiles, IvfModel, IvfPartitions, VectorSegment, list_requested_metrics, list_vector_segments,
+};

@@ -13,6 +13,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use futures::TryStreamExt;
+use lance_core::datatypes::parse_field_path;
 use lance_encoding::decoder::FilterExpression;
 use lance_file::reader::FileReader;
 use lance_io::ReadBatchParams;
@@ -22,7 +23,11 @@ use prost::Message;
 use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::{
-    FileSource, TableSchema, error::Context, index::decode_index_message, source::FragmentStore,
+    FileSource, TableSchema,
+    error::Context,
+    index::decode_index_message,
+    index_summary::{list_requests, may_have_requests},
+    source::FragmentStore,
 };
 
 const METRIC_NAMES: [&str; 4] = ["l2", "cosine", "dot", "hamming"];
@@ -111,6 +116,25 @@ pub fn list_vector_segments<'a>(
         segments.push(VectorSegment { index, metric, may_be_scannable });
     }
     Ok(segments)
+}
+
+/// The name and the metric of each vector index that is requested for the top-level column `column_name`,
+/// and is not built yet. A rebuild keeps the metric of its segments, and is left out.
+pub fn list_requested_metrics(
+    state: &TableState,
+    column_name: &str,
+) -> Result<Vec<(String, String)>> {
+    if !may_have_requests(&state.definition) {
+        return Ok(Vec::new());
+    }
+    let requests = list_requests(&state.definition)?.into_iter().filter(|(_, request)| {
+        request.is_vector_index()
+            && !request.is_rebuild
+            && parse_field_path(&request.column).is_ok_and(|path| path == [column_name])
+    });
+    Ok(requests
+        .map(|(name, request)| (name, request.vector_options.metric.unwrap_or_else(|| "l2".into())))
+        .collect())
 }
 
 pub struct IvfModel {

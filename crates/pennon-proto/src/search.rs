@@ -61,6 +61,10 @@ pub struct SearchRequest {
     pub query: SearchQuery,
     /// The reply includes the table's schema unless it has this hash.
     pub known_schema_hash: Option<u64>,
+    /// The first rows of the query's `k` that earlier pages have returned. The reply has them too. The
+    /// probes follow those of the first page, so that the pages do not overlap.
+    #[serde(default)]
+    pub offset: u32,
 }
 
 /// Its layout is the number of rows and their distances, little-endian, and then a fetch reply.

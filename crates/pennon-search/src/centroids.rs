@@ -4,9 +4,12 @@ use std::{ops::Range, sync::OnceLock};
 
 use lance_linalg::distance::l2;
 
-use crate::{Metric, Neighbor, Query, Vectors, rotation::Rotation, sign_codes::SignTable};
+use crate::{
+    ERROR_MARGIN_FACTOR, Metric, Neighbor, Query, Vectors, rotation::Rotation,
+    sign_codes::SignTable,
+};
 
-/// Beyond those that are asked for, this many centroids have their estimates replaced by distances.
+/// Beyond those that are asked for, at least this many centroids have their estimates replaced by distances.
 const EXTRA_CANDIDATE_COUNT: usize = 8;
 
 pub struct Centroids {
@@ -68,6 +71,8 @@ pub struct ProbeOrder<'a> {
     sorted_count: usize,
     /// The estimates of the other partitions.
     estimates: Vec<Neighbor<u32>>,
+    /// Among `probes`.
+    max_estimate_error: f32,
     sign_table: OnceLock<SignTable>,
 }
 
@@ -77,19 +82,40 @@ impl<'a> ProbeOrder<'a> {
         let estimate_partition =
             |index| Neighbor { distance: estimator.estimate_distance(index), id: index as u32 };
         let estimates = (0..centroids.get_partition_count()).map(estimate_partition).collect();
-        let (probes, sorted_count, sign_table) = Default::default();
-        Self { centroids, query, probes, sorted_count, estimates, sign_table }
+        let (probes, sorted_count, max_estimate_error, sign_table) = Default::default();
+        Self { centroids, query, probes, sorted_count, estimates, max_estimate_error, sign_table }
     }
 
     /// Sorts the nearest `count` partitions, or all. Those that are sorted keep their positions.
     pub fn sort_probes(&mut self, count: usize) {
         let count = count.min(self.centroids.get_partition_count());
+        if count <= self.sorted_count {
+            return;
+        }
         let added_count = (count + EXTRA_CANDIDATE_COUNT).saturating_sub(self.probes.len());
         let remaining_count = self.estimates.len().saturating_sub(added_count);
         if remaining_count > 0 && added_count > 0 {
             self.estimates.select_nth_unstable_by(remaining_count, |left, right| right.cmp(left));
         }
-        for Neighbor { id: partition, .. } in self.estimates.drain(remaining_count..) {
+        let mut candidates = self.estimates.split_off(remaining_count);
+        // One far centroid makes all estimates coarse, and then this computes all distances.
+        loop {
+            self.add_probes(candidates);
+            let max_estimate =
+                self.probes[count - 1].distance + ERROR_MARGIN_FACTOR * self.max_estimate_error;
+            let may_be_nearer =
+                |it: &mut Neighbor<u32>| it.distance <= max_estimate || max_estimate.is_nan();
+            candidates = self.estimates.extract_if(.., may_be_nearer).collect();
+            if candidates.is_empty() {
+                break;
+            }
+        }
+        self.sorted_count = count;
+    }
+
+    /// Replaces the estimates of `candidates` by distances, and sorts the probes that are not final.
+    fn add_probes(&mut self, candidates: Vec<Neighbor<u32>>) {
+        for Neighbor { id: partition, distance: estimate } in candidates {
             let centroid = self.centroids.get_centroid(partition);
             let distance = self.query.compute_index_distance(centroid);
             let square_norm = match self.query.metric {
@@ -97,13 +123,13 @@ impl<'a> ProbeOrder<'a> {
                 Metric::Cosine => 2.0 * distance,
                 Metric::Dot => l2(&self.query.index_vector, centroid),
             };
+            self.max_estimate_error = self.max_estimate_error.max((estimate - distance).abs());
             self.probes.push(Probe { partition, distance, residual_norm: square_norm.sqrt() });
         }
         self.probes[self.sorted_count..].sort_unstable_by_key(|probe| Neighbor {
             distance: probe.distance,
             id: probe.partition,
         });
-        self.sorted_count = self.sorted_count.max(count);
     }
 
     /// The sorted probes at `positions`.
@@ -132,6 +158,28 @@ mod tests {
         let mut order = ProbeOrder::new(&centroids, &query);
         assert_eq!(list_partitions(&mut order, 0..2), [2, 3]);
         assert_eq!(list_partitions(&mut order, 0..usize::MAX), [2, 3, 1, 4, 0]);
+    }
+
+    #[test]
+    fn far_centroid_does_not_change_the_order_of_the_others() {
+        for (far_value, metric) in
+            [1e3, -1e9, 3e38].into_iter().flat_map(|it| [(it, Metric::L2), (it, Metric::Dot)])
+        {
+            let values = Vec::from_iter(
+                (0..100).map(|it| (it * 37 % 100) as f32 / 100.0).chain([far_value]),
+            );
+            let (centroids, query) =
+                (Centroids::new(values.clone(), 1), Query::new(vec![0.503], metric).unwrap());
+            let mut expected = Vec::from_iter(0..=100);
+            expected.sort_by_key(|&id| Neighbor {
+                distance: query.compute_distance(&[values[id as usize]]),
+                id,
+            });
+            assert_eq!(
+                list_partitions(&mut ProbeOrder::new(&centroids, &query), 0..4),
+                expected[..4]
+            );
+        }
     }
 
     #[test]

@@ -18,7 +18,7 @@ pub use entries::{CandidateSink, EntryBlock};
 pub use filter::{ColumnPath, ColumnValues, Filter};
 pub use query::{Metric, Query};
 pub use top_k::{Neighbor, TopK};
-pub use vectors::{Quantizer, Vectors};
+pub use vectors::{ERROR_MARGIN_FACTOR, Quantizer, Vectors};
 
 /// Ends the message of an error for a search that only a query engine can run.
 pub const ENGINE_ADVICE: &str =

@@ -48,6 +48,10 @@ impl<Id: Ord> TopK<Id> {
         Self { max_distance: max_distance.min(f32::MAX), ..self }
     }
 
+    pub fn get_count(&self) -> usize {
+        self.heap.len()
+    }
+
     pub fn is_full(&self) -> bool {
         self.heap.len() == self.capacity
     }
@@ -70,6 +74,10 @@ impl<Id: Ord> TopK<Id> {
         if let Some(farthest) = self.heap.peek().filter(|_| self.is_full()) {
             self.max_distance = farthest.distance;
         }
+    }
+
+    pub fn contains_id(&self, id: &Id) -> bool {
+        self.heap.iter().any(|neighbor| neighbor.id == *id)
     }
 
     /// Nearest first.

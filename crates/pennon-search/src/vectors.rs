@@ -12,6 +12,9 @@ use pennon_core::prefetch_bytes;
 use crate::{Metric, Query};
 
 const MAX_CODE: f64 = u8::MAX as f64;
+/// A row or a centroid has its distance computed unless its estimate exceeds the k-th distance by this
+/// multiple of the largest error that an estimate has had so far.
+pub const ERROR_MARGIN_FACTOR: f32 = 1.5;
 
 /// Maps 8-bit codes to values.
 #[derive(Clone, Copy, Debug)]
@@ -178,7 +181,12 @@ impl Estimator<'_> {
                     + sum_weight * f64::from(sums[index].sum)
                     + square_weight * f64::from(sums[index].square_sum)
                     + product_weight * f64::from(product);
-                distance as f32
+                // One huge value in the quantizer's range overflows the estimates of all vectors.
+                if distance.is_nan() {
+                    f32::MAX
+                } else {
+                    (distance as f32).clamp(f32::MIN, f32::MAX)
+                }
             }
         }
     }

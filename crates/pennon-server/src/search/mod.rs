@@ -201,12 +201,12 @@ impl Searcher {
         request: SearchRequest,
         build_reply: impl FnOnce(Arc<Fetcher>, SearchHits) -> F + Send + 'static,
     ) -> Result<T> {
-        let SearchRequest { table_id, version, query, known_schema_hash } = request;
+        let SearchRequest { table_id, version, query, known_schema_hash, offset } = request;
         let size_bytes =
             size_of_val(&query.vector[..]) + query.filter.as_ref().map_or(0, String::len);
         let _memory = self.runtime.memory.track(size_bytes);
         let search = move |table: Arc<PinnedTable>| async move {
-            let nearest_rows = match find_nearest_rows(&table, &query).await {
+            let nearest_rows = match find_nearest_rows(&table, &query, offset).await {
                 Err(error) if error.kind == ErrorKind::NotFound => {
                     return Err(table.explain_missing_file(error).await);
                 }
@@ -321,13 +321,17 @@ impl Searcher {
     }
 }
 
-async fn find_nearest_rows(table: &Arc<PinnedTable>, request: &SearchQuery) -> Result<NearestRows> {
+async fn find_nearest_rows(
+    table: &Arc<PinnedTable>,
+    request: &SearchQuery,
+    offset: u32,
+) -> Result<NearestRows> {
     let SearchQuery { vector, k, nprobes, .. } = request;
-    ensure!(*k > 0 && *nprobes != Some(0), InvalidInput, "k and nprobes must be at least 1");
+    ensure!(*k > offset && *nprobes != Some(0), InvalidInput, "k and nprobes must be at least 1");
     ensure!(*k <= MAX_K, LimitExceeded, "k is {k}, over the limit of {MAX_K}; {ENGINE_ADVICE}");
     let schemas = &table.source.schemas;
     let projection = request.columns.as_deref().map(|columns| schemas.get_projection(columns));
-    let mut nearest_rows = NearestRows::new(*k as usize, projection.transpose()?);
+    let mut nearest_rows = NearestRows::new(*k as usize, offset as usize, projection.transpose()?);
     let schema = schemas.codec.get_schema();
     let column = VectorColumn::find_in_schema(schema, request.column.as_deref(), vector.len())?;
     let filter = request.filter.as_deref().map(|text| Filter::parse(text, schema)).transpose()?;
@@ -343,7 +347,16 @@ async fn find_nearest_rows(table: &Arc<PinnedTable>, request: &SearchQuery) -> R
         true => Plan::new_exact(&table.state),
         false => Plan::new(table, column, metric, &segments).await?,
     };
-    let nprobes = nprobes.map(|count| count as usize);
+    let plan_name = if plan.segments.is_empty() { "exact" } else { "index" };
+    metrics::counter!("pennon_searches_total", "plan" => plan_name).increment(1);
+    let mut nprobes = nprobes.map(|count| count as usize);
+    if offset > 0 && !plan.segments.is_empty() {
+        // More probes than the first page had would find nearer rows, which move its rows to this one.
+        let mut first_page = NearestRows::new((k - offset) as usize, 0, None);
+        let rank =
+            ranking::rank_rows(table, column, &query, &selection, &plan, nprobes, &mut first_page);
+        nprobes = Some(Box::pin(rank).await?);
+    }
     ranking::rank_rows(table, column, &query, &selection, &plan, nprobes, &mut nearest_rows)
         .await?;
     Ok(nearest_rows)

@@ -20,7 +20,12 @@ const MAX_KEPT_BYTES: usize = 256 << 10;
 const KEPT_ROW_OVERHEAD_BYTES: usize = 64;
 
 pub struct NearestRows {
+    /// The capacity of `neighbors`.
     pub k: usize,
+    /// The rows that earlier pages of the query have returned.
+    offset: usize,
+    /// They precede `neighbors`, whatever their distances.
+    settled_neighbors: Vec<Neighbor<RowId>>,
     neighbors: TopK<RowId>,
     projection: Option<NamedProjection>,
     /// Also those that nearer rows have displaced. They are copies, which keep no memory of the page cache.
@@ -30,9 +35,20 @@ pub struct NearestRows {
 
 impl NearestRows {
     /// With no `projection`, all columns are requested.
-    pub fn new(k: usize, projection: Option<NamedProjection>) -> Self {
-        let (kept_rows, inserted_bytes) = Default::default();
-        Self { k, neighbors: TopK::new(k), projection, kept_rows, inserted_bytes }
+    pub fn new(k: usize, offset: usize, projection: Option<NamedProjection>) -> Self {
+        let (settled_neighbors, kept_rows, inserted_bytes) = Default::default();
+        let neighbors = TopK::new(k);
+        Self { k, offset, settled_neighbors, neighbors, projection, kept_rows, inserted_bytes }
+    }
+
+    /// Precedes more probes for the missing rows. An earlier page that these probes have filled has not
+    /// seen those rows, so they must not displace the ones found so far.
+    pub fn settle_found_rows(&mut self) {
+        if self.offset > 0 {
+            self.k -= self.neighbors.get_count();
+            let found = std::mem::replace(&mut self.neighbors, TopK::new(self.k));
+            self.settled_neighbors.extend(found.into_sorted_neighbors());
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -58,12 +74,14 @@ impl NearestRows {
         Ok(())
     }
 
-    /// `build_fetch` gets the row ids, nearest first.
+    /// `build_fetch` gets the row ids, nearest first from the offset on.
     pub fn into_hits(
         mut self,
         build_fetch: impl FnOnce(RowSelector) -> FetchRequest,
     ) -> SearchHits {
-        let neighbors = self.neighbors.into_sorted_neighbors();
+        let mut neighbors = self.settled_neighbors;
+        neighbors.extend(self.neighbors.into_sorted_neighbors());
+        neighbors.get_mut(self.offset..).unwrap_or_default().sort_unstable();
         let (row_ids, distances): (Vec<_>, _) =
             neighbors.iter().map(|it| (it.id, it.distance)).unzip();
         let rows = row_ids.iter().map(|id| self.kept_rows.remove_entry(id)).collect();

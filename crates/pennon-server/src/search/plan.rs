@@ -5,10 +5,13 @@
 //! in other versions that revive none of its rows. So while the node loads a new segment, the segments
 //! that it replaces stand in for it, and no search waits for the store.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+};
 
-use pennon_core::{FragmentId, FragmentState, Index, Result, TableState};
-use pennon_lance::{VectorSegment, list_vector_segments};
+use pennon_core::{FragmentId, FragmentState, Index, Result, TableState, ensure};
+use pennon_lance::{VectorSegment, list_requested_metrics, list_vector_segments};
 use pennon_search::{Metric, VectorColumn};
 
 use super::{
@@ -39,21 +42,34 @@ fn keeps_deletions(previous: &FragmentState, state: &FragmentState) -> bool {
     })
 }
 
-/// As in Lance, that of the column's index.
+/// That of the column's indexes. A requested index counts in place of the one that it will replace.
 pub async fn find_default_metric(
     table: &PinnedTable,
     column: VectorColumn,
     segments: &[VectorSegment<'_>],
 ) -> Result<Metric> {
-    match segments.first() {
-        None => Ok(Metric::default()),
-        Some(VectorSegment { metric: Some(name), .. }) => name.parse(),
-        Some(VectorSegment { index, .. }) => table
-            .open_segment(index, column)
-            .await?
-            .metric
-            .ok_or_else(|| build_unknown_metric_error(index)),
+    let column_name = table.source.schemas.codec.get_schema().field(column.index).name();
+    let requests = list_requested_metrics(&table.state, column_name)?;
+    let mut metrics = BTreeMap::<&str, Metric>::new();
+    for (index_name, metric_name) in &requests {
+        metrics.insert(index_name, metric_name.parse()?);
     }
+    for VectorSegment { index, metric, .. } in segments {
+        if let Entry::Vacant(entry) = metrics.entry(&index.name) {
+            entry.insert(match metric {
+                Some(name) => name.parse()?,
+                None => (table.open_segment(index, column).await?.metric)
+                    .ok_or_else(|| build_unknown_metric_error(index))?,
+            });
+        }
+    }
+    let metric = metrics.values().next().copied().unwrap_or_default();
+    ensure!(
+        metrics.values().all(|other| *other == metric),
+        InvalidInput,
+        "the indexes of column {column_name:?} have different metrics, {metrics:?}; set metric"
+    );
+    Ok(metric)
 }
 
 impl<'a> Plan<'a> {

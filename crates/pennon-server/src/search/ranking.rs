@@ -6,7 +6,7 @@ use std::{ops::Range, sync::Arc};
 use foldhash::HashSet;
 use pennon_cache::Admission;
 use pennon_core::{Fragment, Result, RowId, prefetch_bytes};
-use pennon_search::{Neighbor, Query, TopK, VectorColumn};
+use pennon_search::{ERROR_MARGIN_FACTOR, Neighbor, Query, TopK, VectorColumn};
 
 use super::{
     nearest_rows::NearestRows,
@@ -30,17 +30,16 @@ const PAGE_GROWTH_FACTOR: usize = 4;
 const MAX_PAGE_SIZE: usize = 1 << 15;
 /// The first batch has this many candidates beyond k.
 const EXTRA_RANKED_COUNT: usize = 8;
-/// A candidate is ranked unless its estimate exceeds the k-th distance by this multiple of the largest
-/// error that an estimate has had so far.
-const ERROR_MARGIN_FACTOR: f32 = 1.5;
-/// Bounds the rows that are read if many are equally near, as a multiple of the first batch.
+/// Bounds the rows that are read if many have the k-th distance and no estimate has erred, as a multiple
+/// of the first batch.
 const MAX_RANKED_BATCH_COUNT: usize = 32;
 /// More uncovered rows are read as a scan, which does not displace the working set of fetches.
 const MAX_BATCHED_ROW_COUNT: u64 = 256;
 const MAX_PREFETCHED_BYTES: usize = 4096;
 
-/// A candidate whose row is live, selected, and in a fragment that its segment covers.
-type CurrentRow<'a> = (Candidate, &'a Arc<Fragment>, u32);
+/// A candidate whose row is live, selected, and in a fragment that its segment covers. Its offset in
+/// the fragment follows, and the position of the first probe of its round.
+type CurrentRow<'a> = (Candidate, &'a Arc<Fragment>, u32, usize);
 
 /// Some partitions, whose entries are listed in pages, nearest first.
 struct Round {
@@ -62,6 +61,11 @@ struct Ranking<'a> {
     /// By their estimates.
     watched_rows: TopK<RowId>,
     has_new_watched_row: bool,
+    /// By their distances, for estimates that are too coarse to compare rounds. An id is the position of
+    /// the first probe of the row's round.
+    watched_ranked_rows: TopK<usize>,
+    /// The nearest candidate that was dropped unread. The rounds must list it again if the margin grows.
+    first_dropped_candidate: Option<Candidate>,
     unread_candidates: Vec<CurrentRow<'a>>,
     unread_uncovered_rows: FragmentRows<'a>,
     /// A segment may have several entries of one row.
@@ -72,6 +76,7 @@ struct Ranking<'a> {
     max_estimate_error: f32,
 }
 
+/// Returns the number of probes.
 pub async fn rank_rows(
     table: &Arc<PinnedTable>,
     column: VectorColumn,
@@ -80,9 +85,7 @@ pub async fn rank_rows(
     plan: &Plan<'_>,
     nprobes: Option<usize>,
     nearest_rows: &mut NearestRows,
-) -> Result<()> {
-    let plan_name = if plan.segments.is_empty() { "exact" } else { "index" };
-    metrics::counter!("pennon_searches_total", "plan" => plan_name).increment(1);
+) -> Result<usize> {
     let mut uncovered = UncoveredRows::new(table, column, query.get_metric(), selection, plan)?;
     let watched_count = MIN_WATCHED_ROW_COUNT.max(2 * nearest_rows.k);
     let page_size =
@@ -98,6 +101,8 @@ pub async fn rank_rows(
         nearest_rows,
         watched_rows: TopK::new(watched_count),
         has_new_watched_row: false,
+        watched_ranked_rows: TopK::new(watched_count),
+        first_dropped_candidate: None,
         unread_candidates: Vec::new(),
         unread_uncovered_rows: std::mem::take(&mut uncovered.unassigned_rows),
         ranked_candidates: HashSet::default(),
@@ -122,15 +127,19 @@ pub async fn rank_rows(
         let rows =
             uncovered.list_assigned_rows(selection, ranking.scanner.get_probes(probes.clone()));
         ranking.unread_uncovered_rows.extend(rows);
-        if !ranking.has_new_watched_row || probes.end >= max_probe_count {
+        let is_last_round = probes.end >= max_probe_count;
+        if !ranking.has_new_watched_row || is_last_round {
             ranking.rank_rounds(&mut rounds).await?;
-            if ranking.nearest_rows.is_full() {
-                return Ok(());
+            if !ranking.nearest_rows.is_full() {
+                ranking.nearest_rows.settle_found_rows();
+            } else if is_last_round || !ranking.watched_ranked_rows.contains_id(&probes.start) {
+                return Ok(probes.end);
             }
         }
         probes = probes.end..probes.end.saturating_mul(2);
     }
-    ranking.rank_rounds(&mut rounds).await
+    ranking.rank_rounds(&mut rounds).await?;
+    Ok(probes.end)
 }
 
 impl<'a> Ranking<'a> {
@@ -154,7 +163,7 @@ impl<'a> Ranking<'a> {
                 && self.plan.is_covered_by(fragment.id, entry.segment_position as usize)
                 && self.selection.contains_row(fragment.id, offset)
             {
-                self.unread_candidates.push((candidate, fragment, offset));
+                self.unread_candidates.push((candidate, fragment, offset, round.probes.start));
                 if !entry.is_lower_bound && distance < self.watched_rows.get_max_distance() {
                     self.watched_rows.insert(Neighbor { distance, id: entry.row_id });
                     self.has_new_watched_row = true;
@@ -173,6 +182,16 @@ impl<'a> Ranking<'a> {
         loop {
             self.rank_unread_rows().await?;
             let (max_estimate, mut is_complete) = (self.get_max_estimate(), true);
+            if let Some(dropped) =
+                self.first_dropped_candidate.take_if(|it| it.distance <= max_estimate)
+            {
+                let distance = dropped.distance.next_down();
+                for round in rounds.iter_mut() {
+                    round.last_candidate =
+                        round.last_candidate.min(Some(Neighbor { distance, ..dropped }));
+                    round.listed_distance = round.listed_distance.min(distance);
+                }
+            }
             for round in rounds.iter_mut().filter(|round| round.listed_distance < max_estimate) {
                 self.list_page(round, max_estimate).await?;
                 is_complete = false;
@@ -207,7 +226,9 @@ impl<'a> Ranking<'a> {
             self.rank_batch(&batch, std::mem::take(&mut uncovered_rows), Admission::Normal).await?;
             batch_size *= 2;
         }
-        // No margin is likely to grow by more rows than these.
+        let dropped = self.unread_candidates.get(MAX_PAGE_SIZE / 2).map(|row| row.0);
+        self.first_dropped_candidate =
+            self.first_dropped_candidate.into_iter().chain(dropped).min();
         self.unread_candidates.truncate(MAX_PAGE_SIZE / 2);
         Ok(())
     }
@@ -218,8 +239,8 @@ impl<'a> Ranking<'a> {
         let margin = ERROR_MARGIN_FACTOR * self.max_estimate_error;
         match self.estimate_count / (self.nearest_rows.k + EXTRA_RANKED_COUNT) {
             0 => f32::MAX,
-            1..MAX_RANKED_BATCH_COUNT => (kth_distance + margin).min(f32::MAX),
-            _ => (kth_distance - margin).next_down(),
+            MAX_RANKED_BATCH_COUNT.. if margin == 0.0 => kth_distance.next_down(),
+            _ => (kth_distance + margin).min(f32::MAX),
         }
     }
 
@@ -230,7 +251,7 @@ impl<'a> Ranking<'a> {
         admission: Admission,
     ) -> Result<()> {
         let (table, mut vector, mut row_count) = (self.table, Vec::new(), 0);
-        let references = Vec::from_iter(candidates.iter().flat_map(|(_, fragment, offset)| {
+        let references = Vec::from_iter(candidates.iter().flat_map(|(_, fragment, offset, _)| {
             table.source.reference_rows(fragment, [*offset].into_iter())
         }));
         let uncovered_rows = uncovered_rows.into_iter();
@@ -253,6 +274,9 @@ impl<'a> Ranking<'a> {
                     self.estimate_count += 1;
                     self.max_estimate_error =
                         self.max_estimate_error.max((candidate.distance - distance).abs());
+                }
+                if let Some(&(.., id)) = candidate {
+                    self.watched_ranked_rows.insert(Neighbor { distance, id });
                 }
                 if distance <= self.nearest_rows.get_max_distance() {
                     self.nearest_rows

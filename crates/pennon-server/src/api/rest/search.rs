@@ -125,9 +125,10 @@ pub(super) async fn query_table(
             version,
             query: query.clone(),
             known_schema_hash: None,
+            offset: request.offset.unwrap_or(0),
         };
         let memory = call.services.runtime.memory.clone();
-        let (offset, has_row_ids) = (request.offset.unwrap_or(0) as usize, *has_row_ids);
+        let (offset, has_row_ids) = (search.offset as usize, *has_row_ids);
         let encode = move |fetcher, hits| encode_hits(fetcher, memory, hits, offset, has_row_ids);
         let (version, file) = call.services.searcher.run_search(search, encode).await?;
         call.services.authorizer.confirm_read(&call.principal, info.id)?;

@@ -1,0 +1,13 @@
+# A search ranked by L2 until a requested index was built
+
+**Found.** A model testing searches found it. After `create_index(metric="cosine")`, the same search changed its metric at the build. With two
+indexes of different metrics, the default changed back and forth.
+
+**Cause.** The default was that of the first built segment, and merges reorder the segments.
+
+**Fix.** A request counts, in place of the index that it will replace. If the column's indexes differ, a search must set `metric`. The oldest index was the
+other option, but no order survives a rebuild, and the first name would let a new index change the default silently.
+
+**Tests.** `cases/indexes/pending_index_searches_with_l2.py`, and `test_default_metric_is_that_of_a_requested_index_and_must_be_unique`.
+
+**Cost.** While an index with a new metric is pending, a default search compares all rows, and is refused above 2 GiB of vectors.
