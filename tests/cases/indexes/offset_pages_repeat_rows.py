@@ -4,16 +4,16 @@ offset, so some rows are on two pages. The control sets `nprobes`.
 
 import numpy as np
 import pyarrow as pa
-from support.harness import IS_CONTROL, Cluster, finish
-from support.searches import INDEXING_CLUSTER, build_rows, load_index, wait_until_indexed
+from support.harness import IS_CONTROL, SMALL_CLUSTER, Cluster, finish
+from support.searches import build_indexes, build_rows, load_index
 
-with Cluster(*INDEXING_CLUSTER) as cluster:
+with Cluster(*SMALL_CLUSTER) as cluster:
     generator = np.random.default_rng(1)
     table = cluster.connect().create_table(
         "posts", build_rows(generator.normal(size=(20_000, 12))), primary_key="id"
     )
     table.create_index("vector", "IVF_FLAT", num_partitions=141)
-    wait_until_indexed(table)
+    build_indexes(cluster, table)
     load_index(cluster, table, np.ones(12))
     options = {"k": 10, "columns": ["id"], "version": table.snapshot().version} | (
         {"nprobes": 20} if IS_CONTROL else {}

@@ -4,24 +4,23 @@ The control has no outlier.
 """
 
 import numpy as np
-from support.harness import IS_CONTROL, Cluster, finish
+from support.harness import IS_CONTROL, SMALL_CLUSTER, Cluster, finish
 from support.searches import (
-    INDEXING_CLUSTER,
+    build_indexes,
     build_rows,
     generate_vectors,
     load_index,
     measure_recall,
-    wait_until_indexed,
 )
 
-with Cluster(*INDEXING_CLUSTER) as cluster:
+with Cluster(*SMALL_CLUSTER) as cluster:
     vectors, queries = generate_vectors(20_000, 128, seed=1), generate_vectors(30, 128, seed=2)
     vectors, queries = (it / np.linalg.norm(it, axis=1, keepdims=True) for it in (vectors, queries))
     if not IS_CONTROL:
         vectors[-20:] = np.random.default_rng(3).normal(0, 500, size=(20, 128))
     table = cluster.connect().create_table("passages", build_rows(vectors), primary_key="id")
     table.create_index("vector", "IVF_FLAT", num_partitions=141)
-    wait_until_indexed(table)
+    build_indexes(cluster, table)
     table.delete(where=f"id >= {len(vectors) - 20}")
     load_index(cluster, table, queries[0])
     dataset = table.snapshot().to_lance()

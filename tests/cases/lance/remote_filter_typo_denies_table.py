@@ -6,7 +6,7 @@ import numpy as np
 from support.harness import IS_CONTROL, SMALL_CLUSTER, Cluster, attempt, finish
 from support.searches import build_rows, connect_remote_client
 
-with Cluster(*SMALL_CLUSTER, "--no-indexer") as cluster:
+with Cluster(*SMALL_CLUSTER) as cluster:
     cluster.connect().create_table("notes", build_rows(np.eye(2)), primary_key="id")
     remote_table = connect_remote_client(cluster).open_table("notes")
     condition, expected_text = ("id = 'text'", "Int64") if IS_CONTROL else ("idx = 1", "idx")

@@ -8,7 +8,7 @@ import pyarrow as pa
 from support.harness import IS_CONTROL, SMALL_CLUSTER, Cluster, attempt, finish
 from support.searches import build_rows, connect_remote_client
 
-with Cluster(*SMALL_CLUSTER, "--no-indexer") as cluster:
+with Cluster(*SMALL_CLUSTER) as cluster:
     labels = (
         pa.array([["a"], ["b"]])
         if IS_CONTROL

@@ -23,7 +23,7 @@ def change_table():
     )
 
 
-with Cluster(*SMALL_CLUSTER, "--no-indexer") as cluster:
+with Cluster(*SMALL_CLUSTER) as cluster:
     rows = pa.table({"id": [1], "seen_at": [int(time.time()) + 3600], "text": ["live"]})
     cluster.connect().create_table("t", rows, primary_key="id").set_ttl("seen_at", 5)
     result, _ = attempt(change_table)

@@ -9,7 +9,7 @@ import pyarrow as pa
 from support.harness import IS_CONTROL, SMALL_CLUSTER, Cluster, finish
 from support.searches import list_ids
 
-with Cluster(*SMALL_CLUSTER, "--no-indexer") as cluster:
+with Cluster(*SMALL_CLUSTER) as cluster:
     dates = [datetime.date(1901, 4, 2), datetime.date(1925, 9, 30), datetime.date.today()]
     table = cluster.connect().create_table(
         "records", pa.table({"id": [1, 2, 3], "filed_on": dates}), primary_key="id"

@@ -15,7 +15,7 @@ ROW_COUNT, TTL_S = 100, 30 * 86_400
 periods = pd.period_range("2040-01-01", periods=ROW_COUNT, freq="D")
 days = periods.to_timestamp().date if IS_CONTROL else periods
 
-with Cluster(*SMALL_CLUSTER, "--no-indexer") as cluster:
+with Cluster(*SMALL_CLUSTER) as cluster:
     frame = pd.DataFrame({"id": range(ROW_COUNT), "day": days})
     table = cluster.connect().create_table("memories", frame, primary_key="id")
     with contextlib.suppress(pennon.InvalidInputError):

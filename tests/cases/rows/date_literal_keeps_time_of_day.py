@@ -11,7 +11,7 @@ from support.searches import list_ids
 
 import pennon
 
-with Cluster(*SMALL_CLUSTER, "--no-indexer") as cluster:
+with Cluster(*SMALL_CLUSTER) as cluster:
     times = [datetime.datetime(2026, 3, 9) + datetime.timedelta(hours=hour) for hour in range(48)]
     rows, cutoff = (
         pa.table({"id": range(48), "created_at": times}),

@@ -10,7 +10,7 @@ from support.searches import list_ids
 
 import pennon
 
-with Cluster(*SMALL_CLUSTER, "--no-indexer") as cluster:
+with Cluster(*SMALL_CLUSTER) as cluster:
     separators = (",", ":") if IS_CONTROL else None
     retained_text, other_text = (
         json.dumps({"hold": value}, separators=separators) for value in (True, False)

@@ -9,7 +9,7 @@ from support.searches import list_ids
 
 import pennon
 
-with Cluster(*SMALL_CLUSTER, "--no-indexer") as cluster:
+with Cluster(*SMALL_CLUSTER) as cluster:
     rows = pa.table(
         {"id": range(4), "Author": ["a", "b", "c", "d"], "reviewer": ["a", "x", "c", "d"]}
     )

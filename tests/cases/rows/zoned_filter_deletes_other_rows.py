@@ -11,7 +11,7 @@ from support.searches import list_ids
 
 import pennon
 
-with Cluster(*SMALL_CLUSTER, "--no-indexer") as cluster:
+with Cluster(*SMALL_CLUSTER) as cluster:
     first_time_s = int(datetime.datetime(2026, 6, 1, tzinfo=datetime.timezone.utc).timestamp())
     time_type = pa.timestamp("s", "UTC" if IS_CONTROL else "Asia/Seoul")
     rows = pa.table(

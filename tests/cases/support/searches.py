@@ -1,13 +1,14 @@
 """Tables for filters and searches, and the recall of a search."""
 
+import os
+import subprocess
 import sys
 
 import lancedb
 import numpy as np
 import pyarrow as pa
-from support.harness import SMALL_CLUSTER, wait_until
+from support.harness import BINARY, wait_until
 
-INDEXING_CLUSTER = [*SMALL_CLUSTER, "--python", sys.executable]
 SCANNED_ENTRIES = "pennon_search_scanned_entries_total"
 
 
@@ -29,7 +30,12 @@ def generate_vectors(row_count, dimension, seed):
     return centers[generator.integers(100, size=row_count)] + noise
 
 
-def wait_until_indexed(table):
+def build_indexes(cluster, table):
+    """Starts an indexer, and waits until it has built the table's indexes."""
+    variables = {"PENNON_URL": cluster.url, "PENNON_API_KEY": cluster.key}
+    command = [BINARY, "indexer", "--python", sys.executable]
+    cluster.children.append(subprocess.Popen(command, env=os.environ | variables))
+
     def is_indexed():
         return not any(it.is_pending or it.unindexed_row_count for it in table.list_indexes())
 

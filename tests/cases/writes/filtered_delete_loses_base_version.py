@@ -14,7 +14,7 @@ def build_rows(keys):
 
 
 settings = ["--catalog-set", "cleanup_interval_ms=500", "--cache-set", "history_s=2"]
-with Cluster("--no-indexer", *SMALL_CLUSTER, *settings) as cluster:
+with Cluster(*SMALL_CLUSTER, *settings) as cluster:
     table = cluster.connect().create_table("t", build_rows(np.arange(100)), "id", retention_s=5)
     table.upsert(build_rows([1]))
     snapshot = table.snapshot()

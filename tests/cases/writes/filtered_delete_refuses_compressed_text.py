@@ -11,7 +11,7 @@ rows = pa.table(
     {"id": range(ROW_COUNT), "text": [None] + ["lorem ipsum " * REPEAT_COUNT] * (ROW_COUNT - 1)}
 )
 
-with Cluster(*SMALL_CLUSTER, "--no-indexer") as cluster:
+with Cluster(*SMALL_CLUSTER) as cluster:
     store = cluster.ready["store"]
     options = {
         "aws_endpoint": store["endpoint"],
