@@ -3,22 +3,43 @@
 from __future__ import annotations
 
 import copy
+import inspect
 from collections.abc import Callable
 from typing import Any
 
 import lance
 import pyarrow as pa
 from lance.commit import CommitConflictError
+from lance.query import BooleanQuery, BoostQuery
 
 from ._lance_session import HandleClaim
 
 # The commit lock ends after 250 ms without a request, so a slow process can lose it.
 _MAX_LOCKED_ATTEMPT_COUNT = 5
+_SCANNER_SIGNATURE = inspect.signature(lance.LanceDataset.scanner)
 
 
 class LanceDataset(lance.LanceDataset):
     _open_with_commit_lock: Callable[[], lance.LanceDataset]
     _claim: HandleClaim
+
+    def scanner(self, *args: Any, **kwargs: Any) -> lance.LanceScanner:
+        """As in pylance, but the prefilter of a compound full-text query uses no scalar index.
+
+        In pylance 15, the clauses of such a query get only part of a prefilter's rows if it uses a
+        scalar index and needs a recheck.
+        """
+        if args:
+            kwargs = _SCANNER_SIGNATURE.bind(self, *args, **kwargs).arguments
+            del kwargs["self"]
+        queries = [kwargs.get("full_text_query"), kwargs.get("filter")]
+        if kwargs.get("prefilter") and any(map(_has_compound_query, queries)):
+            kwargs["use_scalar_index"] = False
+        return super().scanner(**kwargs)
+
+    def checkout_version(self, version: Any) -> LanceDataset:
+        dataset = super().checkout_version(version)
+        return extend_dataset(dataset, self._claim, self._open_with_commit_lock)
 
     def merge_insert(self, *args: Any, **kwargs: Any) -> Any:
         builder: Any = super().merge_insert(*args, **kwargs)
@@ -67,6 +88,11 @@ def extend_dataset(
     extended_dataset._open_with_commit_lock = open_with_commit_lock
     extended_dataset._claim = claim
     return extended_dataset
+
+
+def _has_compound_query(argument: object) -> bool:
+    values = argument.values() if isinstance(argument, dict) else [argument]
+    return any(isinstance(value, (BooleanQuery, BoostQuery)) for value in values)
 
 
 def _is_schema(transforms: object) -> bool:
