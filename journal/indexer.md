@@ -14,7 +14,7 @@
 | A local shallow clone | Needs disk for the whole index, and an upload of our own |
 | **A handle for which the base version stays the latest** | Chosen. Any pylance call works, and the gateway takes the segment from its manifest |
 
-`optimize_indices` rewrites every scalar segment that has a deleted row, so those are merged by `merge_existing_index_segments`.
+`optimize_indices` rewrites every scalar segment that has a deleted row, so those are merged by `merge_existing_index_segments`, or [built from their rows](stale-index-entries.md).
 
 ## Who rebases
 

@@ -30,7 +30,9 @@ impl Table {
 
     async fn change_index(&self, name: String, request: Option<IndexRequest>) -> Result<()> {
         let router = &self.client.router;
-        let message = AdminRequest::ChangeIndex { table_id: self.get_id(), name, request };
+        let transaction_id = Some(self.client.start_transaction().await);
+        let message =
+            AdminRequest::ChangeIndex { table_id: self.get_id(), name, request, transaction_id };
         let result = self
             .send_to_first_shard(Request::new_write(router, method::ADMINISTER, &message)?)
             .await;

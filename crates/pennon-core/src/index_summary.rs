@@ -139,7 +139,7 @@ impl IndexSummary {
     }
 }
 
-/// Except for `live_row_count`, the fields of Lance's `IndexMetadata`.
+/// Except for `live_row_count` and `has_unmasked_entries`, the fields of Lance's `IndexMetadata`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentSummary {
     pub uuid: String,
@@ -153,4 +153,7 @@ pub struct SegmentSummary {
     pub files: Vec<(String, u64)>,
     /// The type URL and the value.
     pub details: Option<(String, Vec<u8>)>,
+    /// Whether it may have stale entries that a search would find once another segment covers their rows.
+    #[serde(default)]
+    pub has_unmasked_entries: bool,
 }

@@ -10,7 +10,10 @@ use serde::Serialize;
 const SIZE_RATIO: u64 = 4;
 /// Lance merges a chosen set of these segments. Its `optimize_indices` would rewrite every segment
 /// that has a deleted row.
-const MERGEABLE_TYPES: [&str; 7] = pennon_core::SCALAR_INDEX_TYPES;
+const MERGEABLE_TYPES: [&str; 4] = ["BTREE", "BITMAP", "INVERTED", "BLOOMFILTER"];
+/// A scan replaces a merge of these. Lance 15 would keep the old values of a replaced column in the
+/// first two, and refuses an `NGRAM` segment that covers a removed fragment.
+const SCANNED_TYPES: [&str; 3] = ["LABEL_LIST", "ZONEMAP", "NGRAM"];
 
 /// One commit of a worker.
 #[derive(Debug, PartialEq, Serialize)]
@@ -24,6 +27,10 @@ pub enum Step {
         merge_count: usize,
     },
     Merge {
+        segments: Vec<SegmentSummary>,
+    },
+    /// Builds one segment from the rows that `segments` cover, and replaces them.
+    Rescan {
         segments: Vec<SegmentSummary>,
     },
     /// Builds a vector index again, with a new model.
@@ -51,11 +58,15 @@ pub fn plan_steps(index: &IndexSummary, may_retrain: bool) -> Vec<Step> {
     if let Some(request) = &index.request {
         return vec![Step::Create { request: request.clone() }];
     }
+    let segments: Vec<_> = index.segments.iter().filter(|it| it.live_row_count > 0).collect();
+    if segments.iter().any(|segment| segment.has_unmasked_entries) {
+        let segments = segments.into_iter().filter(|it| it.has_unmasked_entries).cloned().collect();
+        return vec![Step::Rescan { segments }, Step::Append { merge_count: 0 }];
+    }
     // A merge or a retraining that keeps failing must not keep new rows out of the index.
     if index.failure_count % 2 == 1 {
         return vec![Step::Append { merge_count: 0 }];
     }
-    let segments: Vec<_> = index.segments.iter().filter(|it| it.live_row_count > 0).collect();
     let new_row_count = index.unindexed_row_count;
     if index.index_type == "VECTOR" {
         // The oldest segments are never merged, so they hold the rows that the model was trained on.
@@ -74,7 +85,8 @@ pub fn plan_steps(index: &IndexSummary, may_retrain: bool) -> Vec<Step> {
             merge_count: count_merged_segments(later_segments, new_row_count),
         }];
     }
-    if !MERGEABLE_TYPES.contains(&index.index_type.as_str()) {
+    let is_scanned = SCANNED_TYPES.contains(&index.index_type.as_str());
+    if !is_scanned && !MERGEABLE_TYPES.contains(&index.index_type.as_str()) {
         return vec![Step::Append { merge_count: count_merged_segments(&segments, new_row_count) }];
     }
     let mut steps = Vec::new();
@@ -82,7 +94,7 @@ pub fn plan_steps(index: &IndexSummary, may_retrain: bool) -> Vec<Step> {
         && let older_count @ 1.. = count_merged_segments(older, newest.live_row_count)
     {
         let segments = segments[older.len() - older_count..].iter().copied().cloned().collect();
-        steps.push(Step::Merge { segments });
+        steps.push(if is_scanned { Step::Rescan { segments } } else { Step::Merge { segments } });
     }
     steps.push(Step::Append { merge_count: 0 });
     steps
@@ -120,6 +132,14 @@ mod tests {
         assert_eq!(plan(&[1000, 500, 400], 99), [Step::Append { merge_count: 0 }]);
         assert_eq!(plan(&[1000, 500, 300], 199), [Step::Append { merge_count: 2 }]);
         assert_eq!(plan(&[1000, 500, 300], 200), [Step::Retrain]);
+    }
+
+    #[test]
+    fn segment_with_unmasked_entries_is_rescanned_before_each_append() {
+        let mut index = build_index("INVERTED", &[10_000, 300, 100], 10);
+        (index.segments[0].has_unmasked_entries, index.failure_count) = (true, 1);
+        let rescan = Step::Rescan { segments: index.segments[..1].to_vec() };
+        assert_eq!(plan_steps(&index, true), [rescan, Step::Append { merge_count: 0 }]);
     }
 
     #[test]

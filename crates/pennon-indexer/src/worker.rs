@@ -15,6 +15,12 @@ use crate::{IndexerOptions, plan::Step};
 
 const PYLANCE_MAJOR_VERSION: &str = "15";
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
+/// Each may import the earlier ones.
+const WORKER_MODULES: [(&str, &str); 3] = [
+    ("index_messages", include_str!("index_messages.py")),
+    ("index_segments", include_str!("index_segments.py")),
+    ("vector_indexes", include_str!("vector_indexes.py")),
+];
 const PROXY_VARIABLES: [&str; 3] = ["HTTP_PROXY", "HTTPS_PROXY", "ALL_PROXY"];
 
 fn build_command(python: &Path, program: &str) -> Command {
@@ -23,6 +29,17 @@ fn build_command(python: &Path, program: &str) -> Command {
     let mut command = Command::new(python);
     command.args(["-c", &program]).kill_on_drop(true);
     command
+}
+
+/// `worker.py`, after statements that define the modules which it imports.
+fn format_worker_program() -> String {
+    let define_module = |(name, source): (&str, &str)| {
+        format!(
+            "sys.modules['{name}'] = type(sys)('{name}'); exec({}, vars(sys.modules['{name}']))\n",
+            json!(source)
+        )
+    };
+    WORKER_MODULES.map(define_module).concat() + include_str!("worker.py")
 }
 
 /// Fails, with what is missing, unless `python` can run a worker. It does not import pylance.
@@ -48,7 +65,7 @@ pub struct Worker {
 
 impl Worker {
     pub fn start(options: &IndexerOptions) -> Result<Self> {
-        let mut command = build_command(&options.python, include_str!("worker.py"));
+        let mut command = build_command(&options.python, &format_worker_program());
         // Its own process group spares it the terminal's SIGINT.
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
         for name in PROXY_VARIABLES {
@@ -82,6 +99,7 @@ impl Worker {
                 "header.x-pennon-table-id": build.id.table_id.0.to_string(),
             },
             "steps": steps,
+            "indexes": BTreeMap::from_iter(build.indexes.iter().map(|it| (&it.name, it))),
         });
         self.jobs
             .write_all(format!("{job}\n").as_bytes())

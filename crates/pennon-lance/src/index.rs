@@ -1,7 +1,7 @@
 //! Index segments to and from Lance's `IndexMetadata` messages.
 
 use lance_table::format::{index_details_are_row_addrs, pb};
-use pennon_core::{Index, Result, TableState, Version, ensure, error};
+use pennon_core::{Index, Intent, Result, TableState, Version, ensure, error};
 use prost::Message;
 use roaring::RoaringBitmap;
 use uuid::Uuid;
@@ -99,4 +99,23 @@ pub fn list_index_files(index: &Index) -> Result<Vec<(String, u64)>> {
     Ok(files
         .map(|file| (format!("_indices/{}/{}", index.uuid, file.path), file.size_bytes))
         .collect())
+}
+
+/// The oldest version from which `intent` adds a segment, unless that index of `parent` is as old. A
+/// commit that adds fragments, such as a rollback, is left to the checks of those.
+pub fn find_index_source_version(parent: &TableState, intent: &Intent) -> Result<Option<Version>> {
+    let Intent::Lance { change, .. } = intent else { return Ok(None) };
+    let Some(indices) = change.indices.as_ref().filter(|_| change.added_fragments.is_empty())
+    else {
+        return Ok(None);
+    };
+    let get_version = |index| decode_index_message(index).map(|it| Version(it.dataset_version));
+    let mut versions = Vec::new();
+    for index in indices.iter().filter(|new| parent.indices.iter().all(|it| it.uuid != new.uuid)) {
+        let old_segments = parent.indices.iter().filter(|old| old.name == index.name);
+        let old_versions = old_segments.map(get_version).collect::<Result<Vec<_>>>()?;
+        let version = get_version(index)?;
+        versions.extend(old_versions.iter().all(|old| *old > version).then_some(version));
+    }
+    Ok(versions.into_iter().min())
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::datatypes::DataType;
-use lance_core::datatypes::Schema;
+use lance_core::datatypes::{Field, Schema, parse_field_path};
 use lance_table::format::{
     Manifest,
     pb::transaction::{CreateIndex, Operation, UpdateConfig},
@@ -14,16 +14,21 @@ use pennon_core::{
     TableState, TransactionId, Version, ensure, error,
 };
 use roaring::RoaringBitmap;
+use serde_json::json;
 
 use crate::{
     definition::{decode_definition, extract_definition},
     error::Context,
     fence::build_unchanged_version,
     index::{build_index_message, decode_index_message},
+    stale_entries::{has_unmasked_entries, needs_repair},
+    translate::build_index_operation,
 };
 
 /// The name of the index follows. The value is an [`IndexRequest`] as JSON.
 const REQUEST_KEY_PREFIX: &str = "pennon.index_request.";
+/// The name of the index follows. The value is the request's `column` and its field id, as JSON.
+const FIELD_KEY_PREFIX: &str = "pennon.index_field.";
 const MAX_NAME_BYTES: usize = 255;
 const MAX_INDEX_COUNT: usize = 64;
 
@@ -31,18 +36,51 @@ pub(crate) fn is_system_index(name: &str) -> bool {
     name.starts_with("__lance")
 }
 
-/// A Lance client can write any configuration, so a request that is not valid is ignored.
+/// The current path of the field that `column` named when it was requested, unless that was dropped.
+fn resolve_column(
+    definition: &TableDefinition,
+    schema: &Schema,
+    column: &str,
+    field_id: Option<i32>,
+) -> Option<String> {
+    let current_id = schema.field(column).map(|field| field.id);
+    if current_id.is_some() && field_id.is_none_or(|id| Some(id) == current_id) {
+        return Some(column.into());
+    }
+    // An overwrite gives the ids to other columns, and leaves no former names.
+    let names = parse_field_path(column).ok()?;
+    let has_had_name = |field: &Field, name: &String| {
+        field.name == *name || definition.former_field_names.contains(&(field.id, name.clone()))
+    };
+    let is_match = |id: &i32| {
+        schema.field_ancestry_by_id(*id).is_some_and(|fields| {
+            fields.len() == names.len()
+                && fields.iter().zip(&names).all(|(field, name)| has_had_name(field, name))
+        })
+    };
+    let ids = schema.field_ids().into_iter().filter(|id| field_id.is_none_or(|it| it == *id));
+    schema.field_path(ids.into_iter().find(is_match)?).ok()
+}
+
+/// A Lance client can write any configuration, so a request that is not valid is ignored. So is one
+/// whose column has been dropped.
 pub(crate) fn list_requests(
     definition: &TableDefinition,
 ) -> Result<BTreeMap<String, IndexRequest>> {
-    let parse_request = |(key, value): (String, String)| {
+    let (config, schema) = (decode_definition(definition)?.config, decode_schema(definition)?);
+    let parse_request = |(key, value): (&String, &String)| {
         let name = key.strip_prefix(REQUEST_KEY_PREFIX).filter(|it| !is_system_index(it))?;
-        Some((
-            name.to_owned(),
-            serde_json::from_str::<IndexRequest>(&value).ok()?.normalize().ok()?,
-        ))
+        let mut request = serde_json::from_str::<IndexRequest>(value).ok()?.normalize().ok()?;
+        if !request.is_rebuild {
+            // Release 2dfe3a81 sets a request without this key, or leaves that of an earlier one.
+            let field = config.get(&format!("{FIELD_KEY_PREFIX}{name}"));
+            let field = field.and_then(|it| serde_json::from_str::<(String, i32)>(it).ok());
+            let field_id = field.filter(|it| it.0 == request.column).map(|it| it.1);
+            request.column = resolve_column(definition, &schema, &request.column, field_id)?;
+        }
+        Some((name.to_owned(), request))
     };
-    Ok(decode_definition(definition)?.config.into_iter().filter_map(parse_request).collect())
+    Ok(config.iter().filter_map(parse_request).collect())
 }
 
 /// Whether the table has an index, or may have a request for one. It decodes nothing.
@@ -60,13 +98,20 @@ pub(crate) fn set_request(
     name: &str,
     request: Option<&IndexRequest>,
 ) -> Result<(Arc<TableDefinition>, Operation)> {
-    let key = format!("{REQUEST_KEY_PREFIX}{name}");
-    let value = request.map(|it| serde_json::to_string(it).expect("a request must encode"));
+    let schema = decode_schema(definition)?;
+    let field = request.and_then(|it| Some(json!([it.column, schema.field(&it.column)?.id])));
+    let values = [(REQUEST_KEY_PREFIX, request.map(|it| json!(it))), (FIELD_KEY_PREFIX, field)];
+    let update_entries = Vec::from(values.map(|(prefix, value)| UpdateMapEntry {
+        key: format!("{prefix}{name}"),
+        value: value.map(|value| value.to_string()),
+    }));
     let mut manifest = decode_definition(definition)?;
-    manifest.config.remove(&key);
-    manifest.config.extend(value.clone().map(|value| (key.clone(), value)));
+    for UpdateMapEntry { key, value } in &update_entries {
+        manifest.config.remove(key);
+        manifest.config.extend(value.clone().map(|value| (key.clone(), value)));
+    }
     let lance_manifest = extract_definition(&manifest)?.lance_manifest;
-    let updates = UpdateMap { update_entries: vec![UpdateMapEntry { key, value }], replace: false };
+    let updates = UpdateMap { update_entries, replace: false };
     Ok((
         Arc::new(TableDefinition { lance_manifest, ..definition.clone() }),
         Operation::UpdateConfig(UpdateConfig {
@@ -101,6 +146,7 @@ fn summarize_segment(state: &TableState, index: &Index) -> Result<SegmentSummary
         fragment_ids: fragment_ids.into_iter().flatten().collect(),
         files: message.files.into_iter().map(|file| (file.path, file.size_bytes)).collect(),
         details: message.index_details.map(|details| (details.type_url, details.value)),
+        has_unmasked_entries: has_unmasked_entries(index)?,
     })
 }
 
@@ -127,7 +173,9 @@ pub fn summarize_indexes(state: &TableState) -> Result<Vec<IndexSummary>> {
         failure_count: 0,
         error: None,
     };
-    for (name, request) in list_requests(&state.definition)? {
+    let (rebuilds, requests): (BTreeMap<_, _>, _) =
+        list_requests(&state.definition)?.into_iter().partition(|it| it.1.is_rebuild);
+    for (name, request) in requests {
         let (columns, index_type) = (vec![request.column.clone()], request.index_type.clone());
         summaries.insert(name.clone(), create_summary(&name, columns, index_type, Some(request)));
     }
@@ -142,6 +190,13 @@ pub fn summarize_indexes(state: &TableState) -> Result<Vec<IndexSummary>> {
                 summary.unindexed_row_count.saturating_sub(segment.live_row_count);
         }
         summary.segments.push(segment);
+    }
+    for summary in summaries.values_mut().filter(|summary| summary.request.is_none()) {
+        if rebuilds.contains_key(&summary.name) || needs_repair(state, &summary.name)? {
+            let request = IndexRequest::new(summary.columns.concat(), &summary.index_type);
+            summary.request = Some(IndexRequest { is_rebuild: true, ..request });
+            summary.unindexed_row_count = row_count;
+        }
     }
     Ok(summaries.into_values().collect())
 }
@@ -196,6 +251,10 @@ pub fn build_index_request_commit(
     let summaries = summarize_indexes(parent)?;
     match summaries.iter().find(|summary| summary.name == name) {
         Some(summary) if summary.request.as_ref() == Some(&request) => return Ok(None),
+        // A rebuild must neither replace a user's request nor bring back a dropped index.
+        Some(summary) if request.is_rebuild && summary.request.is_some() => return Ok(None),
+        None if request.is_rebuild => return Ok(None),
+        Some(_) if request.is_rebuild => {}
         Some(summary) => {
             let field_id = schema.field(&request.column).map(|field| field.id);
             ensure!(
@@ -212,6 +271,50 @@ pub fn build_index_request_commit(
     }
     let (definition, operation) = set_request(&parent.definition, name, Some(&request))?;
     Ok(Some(build_index_commit(parent, transaction_id, operation, Some(definition), None)))
+}
+
+/// A commit on `parent` that removes the request to rebuild index `name`, if there is one.
+pub fn build_rebuild_withdrawal_commit(
+    parent: &TableState,
+    transaction_id: TransactionId,
+    name: &str,
+) -> Result<Option<Intent>> {
+    if list_requests(&parent.definition)?.get(name).is_none_or(|request| !request.is_rebuild) {
+        return Ok(None);
+    }
+    let (definition, operation) = set_request(&parent.definition, name, None)?;
+    Ok(Some(build_index_commit(parent, transaction_id, operation, Some(definition), None)))
+}
+
+/// A commit on `parent` that requests a rebuild of each index that the renumbering after `old_state`
+/// has dropped. Each gets one of its segments back, which has its options and covers no fragment.
+pub fn build_index_restoration_commit(
+    old_state: &TableState,
+    parent: &TableState,
+    transaction_id: TransactionId,
+) -> Result<Option<Intent>> {
+    let (mut definition, mut indices) = (parent.definition.clone(), Vec::clone(&parent.indices));
+    let (schema, requests) = (decode_schema(&definition)?, list_requests(&definition)?);
+    let old_schema = decode_schema(&old_state.definition)?;
+    let is_kept = |id: &i32| {
+        let old_path = old_schema.field_path(*id).unwrap_or_default();
+        resolve_column(&parent.definition, &schema, &old_path, Some(*id)).is_some()
+    };
+    for name in &parent.numbering.dropped_index_names {
+        let Some(old) = old_state.indices.iter().rfind(|old| old.name == *name) else { continue };
+        if decode_index_message(old)?.fields.iter().all(is_kept)
+            && requests.get(name).is_none_or(|request| request.is_rebuild)
+        {
+            indices.push(Index { fragment_ids: Some(RoaringBitmap::new()), ..old.clone() });
+            let request = IndexRequest { is_rebuild: true, ..Default::default() };
+            (definition, _) = set_request(&definition, name, Some(&request))?;
+        }
+    }
+    if indices.len() == parent.indices.len() {
+        return Ok(None);
+    }
+    let operation = build_index_operation(parent, &indices)?;
+    Ok(Some(build_index_commit(parent, transaction_id, operation, Some(definition), Some(indices))))
 }
 
 /// A commit on `parent` that removes the segments of index `name` and the request for it.

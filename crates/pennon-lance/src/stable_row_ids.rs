@@ -119,7 +119,8 @@ pub fn build_row_id_commit(
     }
     let indices = head.indices.iter().filter(|index| index.name != FRAG_REUSE_INDEX_NAME);
     let convert_index = |(index, message): (&Index, _)| {
-        Ok(Index { fragment_ids: index.fragment_ids.clone(), ..translate_index(message, true)? })
+        let stores_row_addresses = translate_index(message, true)?.stores_row_addresses;
+        Ok(Index { stores_row_addresses, ..index.clone() })
     };
     let add_lineage = |state: &FragmentState| {
         let versions = VersionSequence::from_run(Version::FIRST, state.fragment.physical_row_count);

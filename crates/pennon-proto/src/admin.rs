@@ -55,7 +55,13 @@ pub enum AdminRequest {
     /// a large message by its header, without the id, so this makes that refusal the id's outcome.
     ConfirmRefusal(TransactionId),
     /// `()`. Records `request` for the indexer, or drops the index if it is `None`.
-    ChangeIndex { table_id: TableId, name: String, request: Option<pennon_core::IndexRequest> },
+    ChangeIndex {
+        table_id: TableId,
+        name: String,
+        request: Option<pennon_core::IndexRequest>,
+        #[serde(default)]
+        transaction_id: Option<TransactionId>,
+    },
     /// `Vec<IndexSummary>`, of the latest version.
     ListIndexes(TableId),
     /// See its variants.

@@ -397,6 +397,9 @@ pub struct TableStatus {
     pub size_bytes: u64,
     /// Files that the head no longer references and that cleanup has not yet released.
     pub garbage_file_count: u64,
+    /// Earlier versions may have rows that a purge erases, so no new index may derive from them.
+    #[serde(default)]
+    pub purge_floor_version: Version,
 }
 
 /// The use of one table on one cache node.

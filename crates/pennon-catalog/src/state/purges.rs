@@ -291,6 +291,10 @@ impl TableRecord {
         Ok(())
     }
 
+    pub(super) fn get_purge_start_version(&self) -> Version {
+        self.purge.as_ref().map(|record| record.start_version).unwrap_or_default()
+    }
+
     pub(super) fn get_purge_floor_ms(&self) -> u64 {
         self.purge.as_ref().map_or(0, |record| record.upload_floor_ms)
     }

@@ -275,6 +275,7 @@ impl TableRecord {
             fragment_count: self.history.get_head().fragments.len() as u64,
             size_bytes: self.size_bytes,
             garbage_file_count: self.garbage.count_entries(),
+            purge_floor_version: self.get_purge_start_version().max(self.retention.purged_version),
         }
     }
 

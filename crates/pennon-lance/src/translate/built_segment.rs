@@ -1,9 +1,11 @@
 //! The commit of an index segment that was built from an earlier version.
 
 use bytes::Bytes;
+use lance_table::format::pb;
 use pennon_core::{
     CoverageTracker, FragmentId, Index, Intent, Result, TableState, TransactionId, ensure, error,
 };
+use prost::Message;
 use roaring::RoaringBitmap;
 use uuid::Uuid;
 
@@ -19,7 +21,11 @@ use crate::{
     index_summary::{
         build_index_commit, count_live_rows, is_system_index, list_requests, set_request,
     },
+    stale_entries::{inherit_entry_state, needs_repair, remove_coverage, set_entry_state},
 };
+
+/// The transaction property of a worker's segment that was built from the data files alone.
+const SCAN_PROPERTY: &str = "pennon.index_scan";
 
 /// A new segment whose files exist.
 pub struct BuiltSegment {
@@ -27,6 +33,9 @@ pub struct BuiltSegment {
     replaced_uuids: Vec<Uuid>,
     /// Whether it was built as the only segment of its index.
     pub is_complete: bool,
+    /// Whether it has no entry of the segments that it replaces.
+    is_scanned: bool,
+    base: TableState,
 }
 
 impl BuiltSegment {
@@ -37,7 +46,8 @@ impl BuiltSegment {
         source: &dyn TableSource,
     ) -> Result<Self> {
         source.reserve_memory((DECODED_MANIFEST_FACTOR * manifest_file.len()) as u64).await?;
-        let messages = ParsedManifest::parse(manifest_file)?.indices;
+        let ParsedManifest { indices: messages, transaction, .. } =
+            ParsedManifest::parse(manifest_file)?;
         let indices = (messages.iter())
             .map(|message| translate_index(message, base.definition.has_stable_row_ids))
             .collect::<Result<Vec<_>>>()?;
@@ -67,7 +77,11 @@ impl BuiltSegment {
             .filter(|old| old.name == segment.name && !has_segment(&indices, old.uuid));
         let replaced_uuids = replaced_segments.map(|old| old.uuid).collect();
         let is_complete = indices.iter().filter(|it| it.name == segment.name).count() == 1;
-        Ok(Self { segment: segment.clone(), replaced_uuids, is_complete })
+        let is_scanned = needs_repair(base, &segment.name)?
+            || pb::Transaction::decode(transaction)
+                .is_ok_and(|it| it.transaction_properties.contains_key(SCAN_PROPERTY));
+        let (segment, base) = (segment.clone(), base.clone());
+        Ok(Self { segment, replaced_uuids, is_complete, is_scanned, base })
     }
 
     pub fn get_index_name(&self) -> &str {
@@ -102,7 +116,8 @@ impl BuiltSegment {
         );
         let base_ids = segment.fragment_ids.take().unwrap_or_default();
         let mut fragment_ids =
-            tracker.move_coverage(head, base_ids, segment.stores_row_addresses)?;
+            tracker.move_coverage(head, base_ids.clone(), segment.stores_row_addresses)?;
+        let lost_ids = base_ids - &fragment_ids;
         let is_live = |id: &u32| head.fragments.contains_key(&FragmentId(*id));
         let live_ids: RoaringBitmap = fragment_ids.iter().filter(is_live).collect();
         // Merges would accumulate the removed ids, and one of them is enough for an index of row ids.
@@ -132,6 +147,17 @@ impl BuiltSegment {
             Conflict,
             "another segment of index {name:?} covers a fragment of the new one"
         );
+        let is_source = |old: &Index| {
+            !(self.is_scanned || is_requested) && self.replaced_uuids.contains(&old.uuid)
+        };
+        let entry_state = inherit_entry_state(&self.base, &indices, &segment, is_source)?;
+        let entry_state = entry_state.ok_or_else(|| {
+            error!(
+                Conflict,
+                "the segment would expose old values of index {name:?}; upgrade the indexer if it is older than the nodes"
+            )
+        })?;
+        set_entry_state(&mut segment, remove_coverage(entry_state, head, &lost_ids))?;
         indices.push(segment);
         if !is_requested {
             return build_index_upkeep_commit(head, transaction_id, indices);

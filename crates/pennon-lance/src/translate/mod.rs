@@ -37,8 +37,8 @@ use pennon_core::{
 };
 pub use permissions::{check_data_replacement, check_overwrite_read_version};
 pub use rebase::{RowTransaction, translate_row_transaction};
-pub(crate) use unseen_segments::is_coverage_correction;
 pub use unseen_segments::{IndexCorrection, is_index_upkeep};
+pub(crate) use unseen_segments::{build_index_operation, is_coverage_correction};
 
 use self::{
     change::{
@@ -63,6 +63,7 @@ use crate::{
         check_moved_coverage, check_old_rollback, check_old_writer, cover_unused_fragment_ids,
     },
     stable_row_ids::{assign_row_ids, keep_row_addresses},
+    stale_entries::update_entry_states,
 };
 
 /// Reads the objects and versions of one table. Paths are relative to the table's location.
@@ -238,6 +239,7 @@ pub async fn translate_manifest(
     permissions.check_read_versions(parent, &state)?;
     check_distinct_files(state.fragments.values())?;
     keep_stored_fields(&base, &mut state)?;
+    update_entry_states(&base, &mut state)?;
     Arc::make_mut(&mut state.definition).former_field_names =
         list_former_field_names(&base.definition, &state.definition)?;
     if matches!(permissions.base, Base::Parent) {

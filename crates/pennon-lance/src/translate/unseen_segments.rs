@@ -34,7 +34,7 @@ pub fn is_index_upkeep(delta: &Delta) -> bool {
 }
 
 /// The `CreateIndex` operation that gives `parent` the segments `indices`.
-pub(super) fn build_index_operation(parent: &TableState, indices: &[Index]) -> Result<Operation> {
+pub(crate) fn build_index_operation(parent: &TableState, indices: &[Index]) -> Result<Operation> {
     let list_difference = |left: &[Index], right: &[Index]| {
         let segments = left.iter().filter(|index| !has_segment(right, index));
         segments.map(|index| build_index_message(parent, index)).collect::<Result<_>>()

@@ -11,11 +11,12 @@ use super::{
     Services, activity,
     auth::{self, Principal},
     indexing,
-    repeats::{authorize_repeat, confirm_refusal},
+    repeats::{authorize_repeat, confirm_refusal, extract_refusal},
 };
 use crate::{
     cluster::audit,
     jobs::placement::{MAX_STORE_LATENCY, probe_store},
+    lance_commit::IndexChange,
     pages::Schemas,
 };
 
@@ -31,23 +32,27 @@ pub(crate) async fn answer_request(
     let catalog = &services.cluster.catalog;
     let check_cluster_admin =
         || principal.check_permission(&catalog.get_metadata(), &[], Permission::Admin);
+    let mut options = CommandOptions::default();
     if let AdminRequest::Execute { command, .. } | AdminRequest::ExecuteOnNamedTable { command, .. } =
         &request
         && let Command::SetRowTtl { table_id, ttl: Some(ttl) } = command
     {
-        services.authorizer.authorize_table(principal, *table_id, Permission::Write).await?;
-        Box::pin(crate::jobs::row_expiry::check_ttl(&services.tables, *table_id, ttl)).await?;
+        let check = async {
+            services.authorizer.authorize_table(principal, *table_id, Permission::Write).await?;
+            crate::jobs::row_expiry::check_ttl(&services.tables, *table_id, ttl).await
+        };
+        options.refusal = extract_refusal(Box::pin(check).await)?;
     }
     match request {
         AdminRequest::Execute { transaction_id, command } => encode_message(
             &services
                 .authorizer
-                .execute_command(principal, transaction_id, command, Default::default())
+                .execute_command(principal, transaction_id, command, options)
                 .await?,
         ),
         AdminRequest::ExecuteOnNamedTable { transaction_id, command, table } => {
             services.authorizer.check_namespace(principal, &table.0.namespace, Permission::Read)?;
-            let options = CommandOptions { named_table: Some(table), ..Default::default() };
+            options.named_table = Some(table);
             let authorizer = &services.authorizer;
             encode_message(
                 &authorizer.execute_command(principal, transaction_id, command, options).await?,
@@ -86,9 +91,9 @@ pub(crate) async fn answer_request(
             let table = services.tables.get_table(table_id);
             encode_message(&table.map_or(0, |table| table.cached_bytes.load(Ordering::Relaxed)))
         }
-        AdminRequest::ChangeIndex { table_id, name, request } => {
-            let change =
-                indexing::authorize_index_change(services, principal, table_id, name, request);
+        AdminRequest::ChangeIndex { table_id, name, request, transaction_id } => {
+            let change = IndexChange { table_id, name, request, transaction_id };
+            let change = indexing::authorize_index_change(services, principal, change);
             encode_message(&Box::pin(change).await?)
         }
         AdminRequest::Purge { table_id, purge_id } => encode_message(

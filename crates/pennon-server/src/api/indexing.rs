@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use pennon_core::{IndexRequest, IndexSummary, Permission, Result, TableId, TableInfo};
+use pennon_core::{IndexSummary, Permission, Result, TableId, TableInfo};
 use pennon_proto::{
     indexing::{IndexBuild, IndexBuildId, IndexingRequest},
     service::VersionSelector,
 };
 use pennon_transport::{Body, encode_message};
 
-use super::{Services, auth::Principal, s3};
-use crate::lance_commit::change_index;
+use super::{Services, auth::Principal, repeats::authorize_write, s3};
+use crate::lance_commit::{IndexChange, change_index};
 
 pub(super) async fn answer_indexer(
     services: &Arc<Services>,
@@ -36,7 +36,8 @@ pub(super) async fn answer_indexer(
 
 fn claim_build(services: &Services, principal: &Principal) -> Result<Option<IndexBuild>> {
     let open_handle = |info: &TableInfo| {
-        let options = s3::issue_storage_options(services, principal, info)?;
+        let mut options = s3::issue_storage_options(services, principal, info)?;
+        s3::mark_index_worker(&mut options);
         let handle_id = s3::find_handle_id(&options).unwrap_or_default();
         let build = IndexBuild {
             id: IndexBuildId { table_id: info.id, handle_id },
@@ -58,17 +59,18 @@ fn claim_build(services: &Services, principal: &Principal) -> Result<Option<Inde
 pub(super) async fn authorize_index_change(
     services: &Services,
     principal: &Principal,
-    table_id: TableId,
-    name: String,
-    request: Option<IndexRequest>,
+    mut change: IndexChange,
 ) -> Result<()> {
-    services.cluster.catalog.pass_read_barrier().await?;
-    let info = services.authorizer.authorize_table(principal, table_id, Permission::Write).await?;
-    let action = if request.is_some() { "create_index" } else { "drop_index" };
-    let (subject, key_hash) =
-        (format!("{name} of {}", info.name), principal.get_catalog_key_hash());
-    let result = change_index(&services.committer, table_id, name, request).await;
-    let metadata = services.cluster.catalog.get_metadata();
+    let (catalog, table_id) = (&services.cluster.catalog, change.table_id);
+    catalog.pass_read_barrier().await?;
+    let transaction_id = *change.transaction_id.get_or_insert_with(|| catalog.new_transaction_id());
+    authorize_write(services, principal, table_id, transaction_id).await?;
+    let action = if change.request.is_some() { "create_index" } else { "drop_index" };
+    let metadata = catalog.get_metadata();
+    let table_name = metadata.tables.get(&table_id).map(|info| info.name.to_string());
+    let subject = format!("{} of {}", change.name, table_name.unwrap_or(table_id.to_string()));
+    let result = change_index(&services.committer, change).await;
+    let key_hash = principal.get_catalog_key_hash();
     crate::cluster::audit::log_change(&metadata, key_hash, action, &subject, &result);
     result
 }
@@ -82,5 +84,5 @@ pub(super) async fn list_latest_indexes(
     let table = services.tables.open_table(table_id).await?;
     services.tables.resolve_version(&table, VersionSelector::Latest).await?;
     services.authorizer.confirm_read(principal, table_id)?;
-    services.committer.index_queue.list_indexes(&table.get_head())
+    services.committer.list_indexes(&table.get_head()).await
 }

@@ -29,6 +29,15 @@ pub async fn record_refusal(
     }
 }
 
+/// The permanent error of a check that precedes a command. The catalog must get it as the command's
+/// `refusal`, so that a repeat gets the first outcome and no delayed copy lands.
+pub fn extract_refusal(check_result: Result<()>) -> Result<Option<Error>> {
+    match check_result {
+        Err(error) if error.kind.is_transient() => Err(error),
+        result => Ok(result.err()),
+    }
+}
+
 /// Returns whether `id` is known not to have landed. If `principal` has a write grant, a permanent
 /// `error` is recorded first, so that no attempt with `id` lands later, on any node.
 ///

@@ -139,6 +139,11 @@ pub struct Handle {
 }
 
 #[derive(Default)]
+struct IndexUpload {
+    has_vector_index: bool,
+}
+
+#[derive(Default)]
 struct HandleState {
     needs_lock: bool,
     lock: Option<Arc<CommitLock>>,
@@ -150,6 +155,11 @@ struct HandleState {
     /// The recent completions of multipart uploads, by the hash of their requests.
     upload_completions: VecDeque<(blake3::Hash, Arc<tokio::sync::Mutex<UploadCompletion>>)>,
     known_version: Option<Version>,
+    /// The newest version that the client has opened, read or committed.
+    newest_version: Option<Version>,
+    /// Present if the last uncommitted upload is an index file. Earlier files of other kinds are those
+    /// of an operation that has failed, or was committed by other means.
+    index_upload: Option<IndexUpload>,
     /// That at the first attempt to commit an index. After a lost race, Lance opens the winner's manifest
     /// only to see whose it is.
     index_base_version: Option<Version>,
@@ -165,6 +175,11 @@ struct HandleState {
 }
 
 impl HandleState {
+    fn set_known_version(&mut self, version: Version) {
+        self.known_version = Some(version);
+        self.newest_version = self.newest_version.max(Some(version));
+    }
+
     /// Lance 15 redoes an edit after any gap, so an edit may catch up for as long as its work took.
     /// It refuses a drop or a rename of a column after a gap, and those upload no file.
     fn compute_catch_up_version_count(&self) -> u64 {
@@ -181,7 +196,7 @@ impl HandleState {
     }
 }
 
-pub(super) fn is_index_file(key: &str) -> bool {
+pub fn is_index_file(key: &str) -> bool {
     key.contains("/_indices/")
 }
 
@@ -225,7 +240,12 @@ impl Handle {
     }
 
     pub fn set_known_version(&self, version: Version) {
-        self.state.lock().known_version = Some(version);
+        self.state.lock().set_known_version(version);
+    }
+
+    /// The client has read no later version through this handle.
+    pub fn get_newest_version(&self) -> Option<Version> {
+        self.state.lock().newest_version
     }
 
     /// No listing before a commit on `parent_version` has omitted this version or a later one.
@@ -235,8 +255,10 @@ impl Handle {
         self.state.lock().truncation_end_version.max(end_version)
     }
 
-    pub fn record_manifest_read(&self) {
-        self.state.lock().manifest_read_count += 1;
+    pub fn record_manifest_read(&self, version: Version) {
+        let mut state = self.state.lock();
+        state.manifest_read_count += 1;
+        state.newest_version = state.newest_version.max(Some(version));
     }
 
     pub fn record_data_read(&self) {
@@ -254,6 +276,11 @@ impl Handle {
             state.transaction_keys.retain(|other_hash| *other_hash != hash);
             state.transaction_keys.truncate(MAX_TRANSACTION_KEY_COUNT - 1);
             state.transaction_keys.push_front(hash);
+        } else if is_index_file(key) {
+            state.index_upload.get_or_insert_default().has_vector_index |=
+                key.ends_with(IvfFiles::MODEL_FILE_NAME);
+        } else {
+            state.index_upload = None;
         }
         if state.uncommitted_keys.len() < MAX_UNCOMMITTED_KEY_COUNT {
             state.uncommitted_keys.insert(key.to_owned());
@@ -322,7 +349,7 @@ impl Handle {
     }
 
     /// Lance refuses to commit an index after a compaction of its fragments, although the index would
-    /// only not cover their successors. So a handle that has uploaded only an index sees no compaction.
+    /// only not cover their successors. So a handle that has just uploaded an index sees no compaction.
     ///
     /// Nor does it see the indexer's commits, whose segments the translation resolves. The exception is
     /// a vector index: Lance panics instead of writing a manifest in which two of its segments overlap.
@@ -332,13 +359,8 @@ impl Handle {
     ) -> Option<TruncatedListing> {
         let (known_version, omits_upkeep) = {
             let state = &mut *self.state.lock();
-            let is_transaction = |key: &str| key.rsplit('/').nth(1) == Some("_transactions");
-            let mut keys =
-                state.uncommitted_keys.iter().filter(|key| !is_transaction(key)).peekable();
-            let is_index_commit = keys.peek().is_some() && keys.all(|key| is_index_file(key));
-            let is_vector_index = |key: &String| key.ends_with(IvfFiles::MODEL_FILE_NAME);
-            let omits_upkeep = !state.uncommitted_keys.iter().any(is_vector_index);
-            let known_version = state.known_version.filter(|_| is_index_commit)?;
+            let omits_upkeep = !state.index_upload.as_ref()?.has_vector_index;
+            let known_version = state.known_version?;
             (
                 known_version.min(*state.index_base_version.get_or_insert(known_version)),
                 omits_upkeep,
@@ -416,14 +438,14 @@ impl Handle {
                 return;
             }
             CommitOutcome::Committed(version) => {
-                state.known_version = Some(version);
+                state.set_known_version(version);
                 state.uncommitted_keys = HashSet::new();
             }
             CommitOutcome::Refused => {}
         }
         (state.failed_attempt_count, state.has_begun_commit) = (0, false);
         (state.has_uploaded_deletions, state.data_read_times) = (false, None);
-        state.index_base_version = None;
+        (state.index_base_version, state.index_upload) = (None, None);
         state.lock.take().inspect(|lock| lock.end());
     }
 

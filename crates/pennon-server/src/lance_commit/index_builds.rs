@@ -1,4 +1,4 @@
-//! The commits that request, build and drop indexes.
+//! The claims and the commits of index builds.
 //!
 //! An indexer's worker is a Lance client for which the gateway shows the build's base version as the
 //! latest. It therefore finds no conflict, and commits "the next" version. The node takes the new
@@ -9,27 +9,26 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::join_all;
 use pennon_core::{
-    CommitRequest, ErrorKind, Index, IndexRequest, IndexSummary, Intent, Result, TableId,
-    TableInfo, TableState, TransactionId, Version, ensure, error,
+    CommitRequest, ErrorKind, Index, IndexSummary, Intent, RequestDigest, Result, TableId,
+    TableInfo, TableState, TransactionId, Version, ensure, error, stored_format::FormatVersion,
 };
-use pennon_lance::{
-    BuiltSegment, build_empty_commit, build_index_drop_commit, build_index_request_commit,
-    is_index_upkeep, may_have_indexes,
-};
+use pennon_lance::{BuiltSegment, build_empty_commit, is_index_upkeep, may_have_indexes};
 use pennon_proto::{
     catalog::{Command, LeaseKind},
     indexing::IndexBuildId,
 };
-use pennon_transport::run_detached;
+use pennon_transport::{decode_message, encode_message, run_detached};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     LanceCommitter, RunningBuild,
     commit::retry_transient_errors,
+    index_changes::restore_dropped_indexes,
+    index_queue::{IndexErrors, summarize_with_errors},
     peer::{PeerRequest, send_request},
     table_source::CommitSource,
 };
-use crate::tables::Table;
+use crate::{cluster::peers::method, tables::Table};
 
 const JOB_NAME: &str = "indexing";
 /// While the node's commits are paused, only another node's can win.
@@ -39,6 +38,7 @@ const MAX_CLAIM_TABLE_COUNT: usize = 1024;
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(20);
 const FEED_TIMEOUT: Duration = Duration::from_secs(5);
 const PRELOAD_TIMEOUT: Duration = Duration::from_secs(5);
+const ERROR_LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 const LEASE_INTERVAL: Duration = Duration::from_secs(30);
 const LEASE_DURATION_S: u64 = 75;
 
@@ -46,15 +46,21 @@ impl LanceCommitter {
     /// Starts a build of the table that has been due for longest. `open_handle` returns the id of
     /// the worker's dataset handle, and a value for the result.
     pub fn claim_index_build<T>(
-        &self,
+        self: &Arc<Self>,
         open_handle: impl Fn(&TableInfo) -> Result<(u64, T)>,
     ) -> Result<Option<(T, Version, Vec<IndexSummary>)>> {
         let is_primary = |table_id| self.cluster.find_primary(table_id) == self.cluster.info.id;
         if self.index_queue.start_sweep() {
-            let tables = self.tables.list_open_tables();
-            let heads = tables.iter().filter(|it| is_primary(it.get_id())).map(|it| it.get_head());
+            let mut tables = self.tables.list_open_tables();
+            tables.retain(|table| is_primary(table.get_id()));
+            let heads = tables.iter().map(|table| table.get_head());
             let versions = heads.filter(may_have_indexes).map(|head| (head.table_id, head.version));
             self.index_queue.sweep_tables(&versions.collect());
+            tables.retain(|table| {
+                !table.get_head().numbering.dropped_index_names.is_empty()
+                    && self.find_indexable_table(table.get_id()).is_some()
+            });
+            self.runtime.background.spawn(restore_dropped_indexes(self.clone(), tables));
         }
         for table_id in
             std::iter::from_fn(|| self.index_queue.pop_table()).take(MAX_CLAIM_TABLE_COUNT)
@@ -76,6 +82,19 @@ impl LanceCommitter {
             }
         }
         Ok(None)
+    }
+
+    /// The indexes of `state`, with the errors of their builds, which only the table's primary has.
+    pub async fn list_indexes(&self, state: &TableState) -> Result<Vec<IndexSummary>> {
+        let (cluster, node_id) = (&self.cluster, self.cluster.find_primary(state.table_id));
+        if node_id == cluster.info.id || !cluster.catalog.has_cluster_version(FormatVersion::V7) {
+            return self.index_queue.list_indexes(state);
+        }
+        let body = encode_message(&PeerRequest::ListIndexErrors(state.table_id))?;
+        let reply = cluster.peers.call(node_id, method::LANCE_COMMIT, body, ERROR_LISTING_TIMEOUT);
+        // A primary that does not answer is replaced, and the next one has no errors.
+        let errors = reply.await.map_or(Ok(IndexErrors::new()), |it| decode_message(&it))?;
+        summarize_with_errors(state, errors)
     }
 
     /// A compaction lease suspends the indexer too, whose commits would conflict with its holder's.
@@ -124,6 +143,12 @@ impl LanceCommitter {
         Ok(())
     }
 
+    /// The node's other commits to the table wait until the result is dropped.
+    pub(super) async fn pause_commits(&self, table_id: TableId) -> Result<impl Sized> {
+        let pause = timeout(PAUSE_TIMEOUT, self.writer.pause_commits(table_id)).await;
+        pause.map_err(|_| error!(Unavailable, "table {table_id} is locked"))
+    }
+
     /// Commits the result of `build_intent`, which must be based on the head, while the node's other
     /// commits wait. Returns the new version.
     pub async fn commit_on_head(
@@ -131,15 +156,26 @@ impl LanceCommitter {
         table: &Table,
         build_intent: impl Fn(TransactionId) -> Result<Option<Intent>>,
     ) -> Result<Option<Version>> {
+        self.commit_request_on_head(table, None, build_intent).await
+    }
+
+    /// As [`Self::commit_on_head`]. With `identity`, a repeat of the request gets its first outcome.
+    pub(super) async fn commit_request_on_head(
+        &self,
+        table: &Table,
+        identity: Option<(TransactionId, RequestDigest)>,
+        build_intent: impl Fn(TransactionId) -> Result<Option<Intent>>,
+    ) -> Result<Option<Version>> {
         let (catalog, table_id) = (&self.cluster.catalog, table.get_id());
-        let pause = timeout(PAUSE_TIMEOUT, self.writer.pause_commits(table_id)).await;
-        let _pause = pause.map_err(|_| error!(Unavailable, "table {table_id} is locked"))?;
+        let _pause = self.pause_commits(table_id).await?;
         for _ in 0..MAX_ATTEMPT_COUNT {
             catalog.pass_read_barrier().await?;
-            let transaction_id = catalog.new_transaction_id();
+            let (transaction_id, digest) =
+                identity.unwrap_or_else(|| (catalog.new_transaction_id(), Default::default()));
             let Some(intent) = build_intent(transaction_id)? else { return Ok(None) };
             let request = CommitRequest { transaction_id, table_id, intent };
-            match retry_transient_errors(|| catalog.commit(request.clone())).await {
+            let commit = || catalog.commit_with_digest(request.clone(), digest, None);
+            match retry_transient_errors(commit).await {
                 Err(error) if error.kind == ErrorKind::Conflict => {}
                 result => return result.map(|result| Some(result.version)),
             }
@@ -231,39 +267,6 @@ async fn wait_for_state(
         sleep(Duration::from_millis(1)).await;
     }
     committer.tables.get_table_state(table, version).await
-}
-
-/// Records `request` for index `name`, or drops the index if it is `None`.
-pub async fn change_index(
-    committer: &Arc<LanceCommitter>,
-    table_id: TableId,
-    name: String,
-    request: Option<IndexRequest>,
-) -> Result<()> {
-    let request = PeerRequest::ChangeIndex { table_id, name, request };
-    let committer = committer.clone();
-    let send = async move {
-        send_request(&committer, committer.cluster.find_primary(table_id), request).await.map(drop)
-    };
-    run_detached(send).await
-}
-
-pub(super) async fn commit_index_change(
-    committer: &LanceCommitter,
-    table_id: TableId,
-    name: &str,
-    request: Option<IndexRequest>,
-) -> Result<()> {
-    let table = committer.tables.open_table(table_id).await?;
-    let build_intent = |transaction_id| {
-        let head = table.get_head();
-        ensure!(head.version >= Version::FIRST, VersionNotFound, "the table has no version yet");
-        match request.clone() {
-            Some(request) => build_index_request_commit(&head, transaction_id, name, request),
-            None => build_index_drop_commit(&head, transaction_id, name).map(Some),
-        }
-    };
-    committer.commit_on_head(&table, build_intent).await.map(drop)
 }
 
 /// A listing cannot omit the head, so this commits an empty version if the head is a compaction or an

@@ -29,6 +29,22 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 const MAX_ERROR_BYTES: usize = 1000;
 const BUILD_EXPIRY: Duration = Duration::from_secs(BUILD_EXPIRY_S);
 
+/// The failure count and the last message of each failing index, by its name.
+pub(super) type IndexErrors = BTreeMap<String, (u32, String)>;
+
+pub(super) fn summarize_with_errors(
+    state: &TableState,
+    mut errors: IndexErrors,
+) -> Result<Vec<IndexSummary>> {
+    let mut indexes = summarize_indexes(state)?;
+    for index in &mut indexes {
+        if let Some((count, message)) = errors.remove(&index.name) {
+            (index.failure_count, index.error) = (count, Some(message));
+        }
+    }
+    Ok(indexes)
+}
+
 pub struct RunningBuild {
     pub id: IndexBuildId,
     pub base: TableState,
@@ -180,16 +196,13 @@ impl IndexQueue {
 
     /// As [`summarize_indexes`], with the failures that this node knows.
     pub fn list_indexes(&self, state: &TableState) -> Result<Vec<IndexSummary>> {
-        let mut indexes = summarize_indexes(state)?;
-        if let Some(schedule) = self.0.lock().schedules.get(&state.table_id) {
-            for index in &mut indexes {
-                if let Some(failure) = schedule.failures.get(&index.name) {
-                    (index.failure_count, index.error) =
-                        (failure.count, Some(failure.message.clone()));
-                }
-            }
-        }
-        Ok(indexes)
+        summarize_with_errors(state, self.list_errors(state.table_id))
+    }
+
+    pub(super) fn list_errors(&self, table_id: TableId) -> IndexErrors {
+        let state = self.0.lock();
+        let failures = state.schedules.get(&table_id).into_iter().flat_map(|it| &it.failures);
+        failures.map(|(name, it)| (name.clone(), (it.count, it.message.clone()))).collect()
     }
 
     /// If no index of `head` needs a build, later sweeps skip that version.

@@ -11,6 +11,7 @@ mod conflict_commit;
 mod gaps;
 mod handle;
 mod index_builds;
+mod index_changes;
 mod index_queue;
 mod lock_queue;
 mod peer;
@@ -25,13 +26,14 @@ use std::sync::Arc;
 pub use self::{
     commit::{StagedManifest, commit_staged_manifests, stage_manifest},
     gaps::{GaplessListing, check_recovery_gap},
-    handle::{Handle, RequestGuard, reserve_commit_lock_for_retry},
-    index_builds::{change_index, commit_built_segment},
+    handle::{Handle, RequestGuard, is_index_file, reserve_commit_lock_for_retry},
+    index_builds::commit_built_segment,
+    index_changes::{IndexChange, change_index},
     index_queue::{IndexQueue, RunningBuild},
     peer::handle_peer_request,
     repeats::select_unmatched_error,
     staged_commits::MAX_FILE_CHECK_AGE,
-    translate::commit_transaction,
+    translate::{check_index_source, commit_transaction},
     truncated_listing::TruncatedListing,
 };
 use crate::{

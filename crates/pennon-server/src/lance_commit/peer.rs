@@ -3,14 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use pennon_core::{Index, IndexRequest, NodeId, Result, TableId, Version};
+use pennon_core::{Index, IndexRequest, NodeId, Result, TableId, TransactionId, Version, error};
 use pennon_transport::{Body, decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 
 use super::{
     LanceCommitter,
     handle::{CommitOutcome, is_index_file},
-    index_builds::commit_index_change,
+    index_changes::{IndexChange, commit_index_change},
     lock_queue::LockRequest,
     staged_commits::PreparedCommit,
     translate::prepare_staged_manifest,
@@ -60,16 +60,25 @@ pub(super) enum PeerRequest {
         table_id: TableId,
         name: String,
         request: Option<IndexRequest>,
+        #[serde(default)]
+        transaction_id: Option<TransactionId>,
     },
     /// See [`crate::search::Searcher::preload_segment`].
     PreloadSegment {
         table_id: TableId,
         segment: Index,
     },
+    /// Answered with the receiver's `IndexErrors`. It needs cluster version 7.
+    ListIndexErrors(TableId),
 }
 
 pub async fn handle_peer_request(committer: &Arc<LanceCommitter>, body: Bytes) -> Result<Body> {
-    encode_message(&execute_request(committer, decode_message(&body)?).await?)
+    match decode_message(&body)? {
+        PeerRequest::ListIndexErrors(table_id) => {
+            encode_message(&committer.index_queue.list_errors(table_id))
+        }
+        request => encode_message(&execute_request(committer, request).await?),
+    }
 }
 
 async fn execute_request(
@@ -109,8 +118,12 @@ async fn execute_request(
             let metadata = committer.cluster.catalog.get_metadata();
             return committer.staged_commits.start_commit(&key, &metadata);
         }
-        PeerRequest::ChangeIndex { table_id, name, request } => {
-            Box::pin(commit_index_change(committer, table_id, &name, request)).await?;
+        PeerRequest::ChangeIndex { table_id, name, request, transaction_id } => {
+            let change = IndexChange { table_id, name, request, transaction_id };
+            Box::pin(commit_index_change(committer, change)).await?;
+        }
+        PeerRequest::ListIndexErrors(_) => {
+            return Err(error!(Internal, "the reply to ListIndexErrors is not a commit"));
         }
         PeerRequest::PreloadSegment { table_id, segment } => {
             committer.searcher.preload_segment(table_id, segment).await?

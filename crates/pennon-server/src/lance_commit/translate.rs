@@ -11,13 +11,15 @@ use pennon_core::{
     TableState, TransactionId, Version, ensure, stored_format::FormatVersion,
 };
 use pennon_lance::{
-    RowTransaction, TranslatedCommit, translate_manifest, translate_row_transaction,
+    RowTransaction, TranslatedCommit, find_index_source_version, translate_manifest,
+    translate_row_transaction,
 };
 use pennon_proto::catalog::VersionRange;
 use pennon_proto::service::{RowSelector, VersionSelector};
 
 use super::{
     LanceCommitter,
+    commit::retry_transient_errors,
     staged_commits::PreparedCommit,
     table_source::{CommitSource, release_lease},
 };
@@ -59,6 +61,9 @@ pub(super) async fn prepare_staged_manifest(
                 check_retained_versions(&source.committer, table_id, read_version, parent.version)
                     .await?;
             }
+            if let Some(version) = find_index_source_version(&parent, &commit.intent)? {
+                check_index_source(&source.committer, table_id, version).await?;
+            }
             if let Some(correction) = commit.index_correction.take() {
                 let catalog = &source.committer.cluster.catalog;
                 let transaction_id = catalog.new_transaction_id();
@@ -84,6 +89,22 @@ pub(super) async fn prepare_staged_manifest(
         Ok(PreparedCommit { intent, lease_id, needs_reload })
     };
     committer.runtime.background.run(prepare).await
+}
+
+/// Fails if an index that was built from `version` may hold rows that a purge erases. A purge that
+/// starts after this call commits a version first, and then builds each index again.
+pub async fn check_index_source(
+    committer: &LanceCommitter,
+    table_id: TableId,
+    version: Version,
+) -> Result<()> {
+    let status = retry_transient_errors(|| committer.cluster.catalog.get_table_status(table_id));
+    ensure!(
+        version >= status.await?.purge_floor_version,
+        Expired,
+        "the index was built from version {version}, which precedes a purge; build it on the latest version"
+    );
+    Ok(())
 }
 
 /// Fails if a version between `read_version` and `parent_version` has expired.

@@ -259,6 +259,17 @@ impl Call {
         permission: Permission,
         build_command: impl Fn(TableId) -> Command,
     ) -> Result<CommandResult> {
+        self.execute_checked_table_command(permission, async |_| Ok(()), build_command).await
+    }
+
+    /// As [`Self::execute_table_command`]. A permanent error of `check_table` becomes the outcome,
+    /// unless the transaction has one.
+    pub async fn execute_checked_table_command(
+        &self,
+        permission: Permission,
+        check_table: impl AsyncFnOnce(TableId) -> Result<()>,
+        build_command: impl Fn(TableId) -> Command,
+    ) -> Result<CommandResult> {
         let (table_id, refusal) = match self.resolve_table(permission).await {
             Err(error)
                 if error.kind == ErrorKind::TableNotFound
@@ -270,7 +281,10 @@ impl Call {
                 }
                 (self.expected_table_id.unwrap_or(UNRESOLVED_TABLE_ID), Some(error))
             }
-            info => (info?.id, None),
+            info => {
+                let table_id = info?.id;
+                (table_id, crate::api::repeats::extract_refusal(check_table(table_id).await)?)
+            }
         };
         let request = build_command(self.expected_table_id.unwrap_or(UNRESOLVED_TABLE_ID));
         let alias = Some(RequestDigest::from_request(&(self.get_table_name(), request)));

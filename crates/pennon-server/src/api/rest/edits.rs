@@ -63,12 +63,12 @@ pub(super) async fn set_ttl(
             .into());
         }
     };
-    if let Some(ttl) = &ttl {
-        check_ttl(&call.services.tables, call.resolve_table(Permission::Write).await?.id, ttl)
-            .await?;
-    }
+    let check_table = async |table_id| match &ttl {
+        Some(ttl) => check_ttl(&call.services.tables, table_id, ttl).await,
+        None => Ok(()),
+    };
     let build_command = |table_id| Command::SetRowTtl { table_id, ttl: ttl.clone() };
-    call.execute_table_command(Permission::Write, build_command).await?;
+    call.execute_checked_table_command(Permission::Write, check_table, build_command).await?;
     Ok(Json(json!({})))
 }
 

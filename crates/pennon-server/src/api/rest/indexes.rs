@@ -9,11 +9,11 @@ use serde::Deserialize;
 
 use super::{
     call::{Call, parse_version, refuse_branch},
-    error::ApiResult,
+    error::{ApiResult, add_retry_hint},
     json::JsonCall,
     versions::read_table_state,
 };
-use crate::api::indexing::authorize_index_change;
+use crate::{api::indexing::authorize_index_change, lance_commit::IndexChange};
 
 #[derive(Deserialize)]
 pub(super) struct IndexPath {
@@ -23,6 +23,14 @@ pub(super) struct IndexPath {
 fn convert_count(name: &str, value: Option<i32>) -> Result<Option<u32>> {
     let count = value.map(u32::try_from).transpose();
     count.map_err(|_| error!(InvalidInput, "{name} must not be negative"))
+}
+
+async fn change_index(call: &Call, name: String, request: Option<IndexRequest>) -> Result<()> {
+    let transaction_id = call.get_transaction_id()?;
+    let table_id = call.resolve_table(Permission::Write).await?.id;
+    let change = IndexChange { table_id, name, request, transaction_id: Some(transaction_id) };
+    let result = authorize_index_change(&call.services, &call.principal, change).await;
+    result.map_err(|error| add_retry_hint(error, transaction_id))
 }
 
 pub(super) async fn create_index(
@@ -57,8 +65,7 @@ pub(super) async fn create_index(
     let index =
         IndexRequest { is_rebuild: false, column, index_type, vector_options, text_options };
     let name = request.name.unwrap_or_else(|| index.format_default_name());
-    let table_id = call.resolve_table(Permission::Write).await?.id;
-    authorize_index_change(&call.services, &call.principal, table_id, name, Some(index)).await?;
+    change_index(&call, name, Some(index)).await?;
     Ok(Json(Default::default()))
 }
 
@@ -67,14 +74,13 @@ pub(super) async fn drop_index(
     JsonCall(call, request): JsonCall<DropTableIndexRequest>,
 ) -> ApiResult<Json<DropTableIndexResponse>> {
     refuse_branch(request.branch.as_deref())?;
-    let table_id = call.resolve_table(Permission::Write).await?.id;
-    authorize_index_change(&call.services, &call.principal, table_id, index_name, None).await?;
+    change_index(&call, index_name, None).await?;
     Ok(Json(Default::default()))
 }
 
 async fn read_indexes(call: &Call, version: Option<i64>) -> Result<Vec<IndexSummary>> {
     let (_, state) = read_table_state(call, version.map(parse_version).transpose()?).await?;
-    call.services.committer.index_queue.list_indexes(&state)
+    call.services.committer.list_indexes(&state).await
 }
 
 pub(super) async fn list_indexes(

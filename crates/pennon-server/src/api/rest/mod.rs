@@ -175,13 +175,16 @@ fn build_router(services: Arc<Services>) -> Router<Service> {
             "/version/list",
             accept_parameters(post(versions::list_versions), &[PAGING, &["descending", "branch"]]),
         )
-        .route("/create_index", post(indexes::create_index))
-        .route("/create_scalar_index", post(indexes::create_index))
+        .route("/create_index", accept_parameters(post(indexes::create_index), &[IDEMPOTENCY]))
+        .route(
+            "/create_scalar_index",
+            accept_parameters(post(indexes::create_index), &[IDEMPOTENCY]),
+        )
         .route("/index/list", accept_parameters(post(indexes::list_indexes), &[PAGING]))
         .route("/index/{index_name}/stats", post(indexes::describe_index_stats))
         .route(
             "/index/{index_name}/drop",
-            accept_parameters(post(indexes::drop_index), &[&["branch"]]),
+            accept_parameters(post(indexes::drop_index), &[IDEMPOTENCY, &["branch"]]),
         )
         .route("/tags/create", accept_parameters(post(tags::create_tag), &[IDEMPOTENCY]))
         .route("/tags/update", accept_parameters(post(tags::update_tag), &[IDEMPOTENCY]))

@@ -6,13 +6,16 @@ use pennon_core::{ErrorKind, Permission, Result, TableId, TableInfo, ensure, err
 
 use pennon_transport::read_unix_time_ms;
 
-use super::{BUCKET, handle_origin::HandleOrigin};
+use super::{
+    BUCKET,
+    handle_origin::{HandleOrigin, INDEX_WORKER_SUFFIX},
+};
 use crate::{
     api::{
         Services,
         auth::{GatewayCredentials, Principal},
     },
-    lance_commit::{Handle, RequestGuard},
+    lance_commit::{Handle, RequestGuard, RunningBuild},
     lance_files::ObjectPath,
 };
 
@@ -81,6 +84,11 @@ pub fn find_handle_id(options: &HashMap<String, String>) -> Option<u64> {
     HandleOrigin::parse_user_agent(&options[USER_AGENT_OPTION]).map(|origin| origin.handle_id)
 }
 
+/// Restricts the handle of `options`, a result of [`issue_storage_options`], to its index build.
+pub fn mark_index_worker(options: &mut HashMap<String, String>) {
+    options.entry(USER_AGENT_OPTION.into()).or_default().push_str(INDEX_WORKER_SUFFIX);
+}
+
 /// Waits until the handle of `options`, a result of [`issue_storage_options`], has the commit lock.
 pub async fn acquire_commit_lock(
     services: &Services,
@@ -122,6 +130,7 @@ pub(super) struct Caller {
     /// Present if the caller may write.
     pub handle: Option<Arc<Handle>>,
     pub principal: Principal,
+    is_index_worker: bool,
     _request_guard: Option<RequestGuard>,
 }
 
@@ -154,7 +163,21 @@ impl Caller {
             .then(|| services.committer.handles.get_handle(handle_id, table_id));
         let _request_guard =
             handle.as_ref().map(|handle| handle.start_request(&services.committer));
-        Ok(Self { services: services.clone(), info, handle, principal, _request_guard })
+        let is_index_worker = user_agent.is_some_and(|it| it.ends_with(INDEX_WORKER_SUFFIX));
+        let services = services.clone();
+        Ok(Self { services, info, handle, principal, is_index_worker, _request_guard })
+    }
+
+    /// `None` for a Lance client. Fails for a worker whose build has expired or was cancelled.
+    pub fn find_index_build(&self) -> Result<Option<Arc<RunningBuild>>> {
+        let build = self.get_writer()?.find_index_build(&self.services.committer);
+        ensure!(
+            build.is_some() || !self.is_index_worker,
+            InvalidInput,
+            "the index build of table {} has ended",
+            self.info.name
+        );
+        Ok(build)
     }
 
     pub fn parse_path<'a>(&self, key: &'a str) -> Result<ObjectPath<'a>> {

@@ -9,6 +9,9 @@ use crate::api::Services;
 /// The magic and the format version.
 const USER_AGENT_PREFIX: &str = "pennon-handle-2/";
 
+/// It ends the user agent of an indexer's worker.
+pub(super) const INDEX_WORKER_SUFFIX: &str = "-indexer";
+
 /// It is not signed, and grants nothing.
 #[derive(Serialize, Deserialize)]
 pub(super) struct HandleOrigin {

@@ -18,7 +18,7 @@ mod service;
 mod upload;
 mod write;
 
-pub use caller::{acquire_commit_lock, find_handle_id, issue_storage_options};
+pub use caller::{acquire_commit_lock, find_handle_id, issue_storage_options, mark_index_worker};
 pub use service::GatewayService;
 
 pub const BUCKET: &str = "pennon";

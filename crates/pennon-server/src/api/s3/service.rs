@@ -193,8 +193,8 @@ impl S3 for Gateway {
         if let Some(handle) = &caller.handle {
             if write::find_data_path(&caller, &input.key).is_some() {
                 handle.record_data_read();
-            } else if let Ok(ObjectPath::Manifest(_)) = caller.parse_path(&input.key) {
-                handle.record_manifest_read();
+            } else if let Ok(ObjectPath::Manifest(version)) = caller.parse_path(&input.key) {
+                handle.record_manifest_read(version);
             }
         }
         let (e_tag, size_bytes) = (object.e_tag.clone(), range.end - range.start);

@@ -11,7 +11,10 @@ use tokio::time::Instant;
 
 use super::{caller::Caller, digests::compute_multipart_e_tag, read::compute_e_tag};
 use crate::{
-    lance_commit::{StagedManifest, commit_built_segment, commit_staged_manifests, stage_manifest},
+    lance_commit::{
+        StagedManifest, check_index_source, commit_built_segment, commit_staged_manifests,
+        is_index_file, stage_manifest,
+    },
     lance_files::{ObjectPath, TagFile, format_staging_e_tag},
     pages::{UploadContents, UploadPart},
     runtime::MemoryClass,
@@ -52,9 +55,7 @@ pub(super) async fn put_object(
             .await?;
             return Ok(format_staging_e_tag(services.cluster.info.id));
         }
-        ObjectPath::Manifest(_)
-            if let Some(build) = handle.find_index_build(&services.committer) =>
-        {
+        ObjectPath::Manifest(_) if let Some(build) = caller.find_index_build()? => {
             commit_built_segment(&services.committer, build, data).await?;
         }
         // A client that was opened without the namespace commits by creating the final manifest.
@@ -92,8 +93,27 @@ pub(super) async fn put_object(
 async fn create_object(caller: &Caller, key: &str, data: &Bytes) -> Result<()> {
     let put = caller.services.store.put_if_absent(key, data.clone(), Priority::Demand);
     put.await.map_err(|error| convert_creation_error(key, error))?;
+    delete_late_index_file(caller, key).await?;
     caller.get_writer()?.record_upload(&caller.services.committer, key, data.len() as u64);
     Ok(())
+}
+
+/// Deletes the new object at `key`, and fails, if it belongs to an index build that can no longer
+/// commit. It may hold purged rows, and a purge deletes only the files that precede its start.
+async fn delete_late_index_file(caller: &Caller, key: &str) -> Result<()> {
+    let (services, newest_version) = (&caller.services, caller.get_writer()?.get_newest_version());
+    let check_build = async {
+        match newest_version {
+            _ if !is_index_file(key) || caller.find_index_build()?.is_some() => Ok(()),
+            Some(version) => check_index_source(&services.committer, caller.info.id, version).await,
+            None => Ok(()),
+        }
+    };
+    let result = Box::pin(check_build).await;
+    if result.is_err() {
+        services.store.delete_many(&[key.to_owned()], Priority::Demand).await?;
+    }
+    result
 }
 
 /// Each attempt of a Lance commit uploads its transaction at the same `key`, and a rebase changes it.
@@ -264,6 +284,7 @@ async fn create_from_parts(
 /// Returns the ETag.
 async fn record_stored_file(caller: &Caller, key: &str, parts: UploadContents) -> Result<String> {
     let services = &caller.services;
+    delete_late_index_file(caller, key).await?;
     let size_bytes = match caller.parse_path(key)? {
         ObjectPath::Transaction => services.pages.read_object_info(key).await?.size_bytes,
         _ => services.pages.get_object_size(caller.info.id, key).await?,

@@ -4,14 +4,17 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pennon_core::{IndexRequest, IndexSummary, Result, Version, ensure, error};
-use pennon_lance::summarize_indexes;
+use pennon_lance::{build_rebuild_withdrawal_commit, summarize_indexes};
 use tokio::time::{Instant, sleep};
 
 use super::{
     Purger,
     nodes::{POLL_INTERVAL, retry_step},
 };
-use crate::{lance_commit::change_index, tables::Table};
+use crate::{
+    lance_commit::{IndexChange, change_index},
+    tables::Table,
+};
 
 /// An indexer asks each node for work several times a second, unless all its workers are busy.
 const INDEXER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,7 +52,10 @@ impl Purger {
             for index in queue.list_indexes(&head)?.iter().filter(|it| !it.segments.is_empty()) {
                 let is_first_visit = requested_names.insert(index.name.clone());
                 if index.request.is_some() {
-                    self.check_progress(table, index).await?;
+                    if let Err(error) = self.check_progress(table, index).await {
+                        self.withdraw_failing_rebuild(table, index).await?;
+                        return Err(error);
+                    }
                 } else if is_first_visit
                     || index.segments.iter().any(|it| it.dataset_version < start_version)
                 {
@@ -57,11 +63,13 @@ impl Purger {
                         is_rebuild: true,
                         ..IndexRequest::new(index.columns.concat(), &index.index_type)
                     };
-                    let (table_id, name) = (table.get_id(), &index.name);
-                    retry_step(|| {
-                        change_index(&self.committer, table_id, name.clone(), Some(request.clone()))
-                    })
-                    .await?;
+                    let change = IndexChange {
+                        table_id: table.get_id(),
+                        name: index.name.clone(),
+                        request: Some(request),
+                        transaction_id: Some(self.cluster.catalog.new_transaction_id()),
+                    };
+                    retry_step(|| change_index(&self.committer, change.clone())).await?;
                 } else {
                     continue;
                 }
@@ -72,6 +80,15 @@ impl Purger {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// An index gets no new rows while it has a request.
+    async fn withdraw_failing_rebuild(&self, table: &Table, index: &IndexSummary) -> Result<()> {
+        if index.failure_count < MAX_FAILURE_COUNT {
+            return Ok(());
+        }
+        let build_intent = |id| build_rebuild_withdrawal_commit(&table.get_head(), id, &index.name);
+        retry_step(|| self.committer.commit_on_head(table, build_intent)).await.map(drop)
     }
 
     async fn check_progress(&self, table: &Table, index: &IndexSummary) -> Result<()> {
