@@ -9,7 +9,7 @@ also have copied such cached rows into the pages of the purge's merge, and so se
 
 **Fix.** Every read of a data file goes through `Store::get_file_range`. A purge zeroes a whole file in one PUT, and a GET sees one state of an object, so
 a range with any other byte is genuine. For a range of only zeros, a second GET reads the file's magic, and the two ETags must be equal: a late PUT can restore an object.
-An erased file is `NotFound`, which a fetch turns into `VersionNotFound`. An extent of only zeros from a peer is read again from the store, since that peer may run 2dfe3a81.
+An erased file is `NotFound`, which a fetch, a search or a prefetch turns into `VersionNotFound`. An extent of only zeros from a peer is read again from the store, since that peer may run 2dfe3a81.
 Archive blocks have checksums, and an erased one is now `Unavailable`, so the query is repeated on the new archive. A node whose disk 2dfe3a81 wrote drops all pages of the purged tables at its start.
 
 | Rejected | Reason |

@@ -1,7 +1,7 @@
 """A table is reloaded with `create?mode=overwrite`, or with --drop by a drop and a create. A purge after
 the deletion of a row reports success, although the bucket has the row, and an undrop returns it.
 
-The purge must refuse, and succeed after the remedy that it names. Another table's tag keeps the shared
+The purge must refuse, and succeed after the remedy that it names. Another table keeps the shared
 objects and archive objects that also hold the earlier table. With --control there is no reload.
 """
 

@@ -28,7 +28,7 @@ pub(crate) struct PurgeRecord {
     pub error: Option<Error>,
     /// Earlier shared objects and archive objects have been erased, and need no further scan.
     #[serde(default)]
-    pub scanned_until_ms: u64,
+    scanned_until_ms: u64,
     /// Whether a cache node was down during the last purge, and may yet finish an old upload.
     #[serde(default)]
     has_missed_node: bool,
@@ -109,6 +109,14 @@ impl CatalogState {
 
     pub fn may_reuse_name(&self, table_id: TableId) -> bool {
         self.metadata.former_head_versions.contains_key(&table_id)
+    }
+
+    /// The time before which the table's purge need not scan. See [`Self::migrate_purge_scans`].
+    pub fn get_purge_scan_ms(&self, info: &TableInfo) -> u64 {
+        let is_reliable =
+            self.get_cluster_version() >= FormatVersion::V7 || !self.has_earlier_identity(info);
+        let record = self.tables.get(&info.id).and_then(|table| table.purge.as_ref());
+        record.filter(|_| is_reliable).map_or(0, |record| record.scanned_until_ms)
     }
 
     /// Makes the table's next purge scan the whole store again.
@@ -316,5 +324,33 @@ impl TableRecord {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pennon_core::TableName;
+
+    use super::*;
+
+    #[test]
+    fn scan_of_format_version_6_is_repeated_for_a_table_with_an_earlier_identity() {
+        let mut state = CatalogState::default();
+        state.start_entry(FormatVersion::V6);
+        let mut infos = ["original", "restored"].map(|identifier| {
+            let name = TableName::parse_identifier(identifier, TableName::DELIMITER);
+            let info = state.declare_table(&name, 60, &[].into()).unwrap();
+            let record = PurgeRecord { scanned_until_ms: 7, ..PurgeRecord::default() };
+            state.get_table_mut(info.id).unwrap().purge = Some(record.into());
+            state.metadata.former_head_versions.remove(&info.id);
+            TableInfo::clone(&info)
+        });
+        infos[1].location = layout::get_default_table_location(TableId(u64::MAX));
+        state.metadata.tables.insert(infos[1].id, infos[1].clone().into());
+
+        for version in [FormatVersion::V6, FormatVersion::V7] {
+            state.start_entry(version);
+            assert_eq!(infos.each_ref().map(|info| state.get_purge_scan_ms(info)), [7, 0]);
+        }
     }
 }

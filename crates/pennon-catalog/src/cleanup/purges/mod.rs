@@ -35,14 +35,14 @@ struct PendingPurge {
     has_earlier_identity: bool,
     /// Nothing records the location of a deleted table, so the purge then erases the files of all of them.
     may_reuse_name: bool,
+    scanned_until_ms: u64,
 }
 
 impl PendingPurge {
     /// No shared object or archive object from before this time holds anything to erase.
     fn get_scan_start_ms(&self) -> u64 {
         let added_at_ms = if self.has_earlier_identity { 0 } else { self.table.added_at_ms };
-        let scanned_until_ms = self.table.purge.as_ref().map_or(0, |it| it.scanned_until_ms);
-        added_at_ms.saturating_sub(EPOCH_MARGIN_MS).max(scanned_until_ms)
+        added_at_ms.saturating_sub(EPOCH_MARGIN_MS).max(self.scanned_until_ms)
     }
 }
 
@@ -139,6 +139,7 @@ fn list_ready_purges(state: &CatalogState) -> (Vec<PendingPurge>, Failures) {
                 table: table.clone(),
                 has_earlier_identity: state.has_earlier_identity(info),
                 may_reuse_name: state.may_reuse_name(table_id),
+                scanned_until_ms: state.get_purge_scan_ms(info),
             }),
             None => drop(failures.insert(
                 table_id,

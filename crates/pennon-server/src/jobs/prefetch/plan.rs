@@ -97,7 +97,14 @@ impl Prefetcher {
         let job = Arc::new(Job { table_id, plan: planner.plan.clone(), progress });
         jobs.push_back(job.clone());
         self.runtime.background.spawn(async move {
-            let result = Arc::new(planner).run(&sender).await;
+            let catalog = planner.prefetcher.cluster.catalog.clone();
+            let mut result = Arc::new(planner).run(&sender).await;
+            if result.as_ref().is_err_and(|error| {
+                error.is_from_store && error.kind == pennon_core::ErrorKind::NotFound
+            }) {
+                // The version may have expired, or been purged, during the loads.
+                result = catalog.get_table_state(table_id, version).await.and(result);
+            }
             sender.send_modify(|progress| match (result, progress) {
                 (Ok(()), Ok(report)) => report.is_complete = true,
                 (result, progress) => *progress = result.and(progress.clone()),
