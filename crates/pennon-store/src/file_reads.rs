@@ -37,7 +37,7 @@ impl Store {
             ensure!(
                 data.len() as u64 == range.end - range.start,
                 Internal,
-                "the object {key:?} ends inside the range {range:?}"
+                "the object {key:?} is truncated inside the range {range:?}"
             );
             Ok((data, e_tag))
         };
