@@ -36,4 +36,5 @@ An index with an unknown segment is listed with a rebuild request that no commit
 Its cost is one rebuild of each `LABEL_LIST` and `ZONEMAP` index at the upgrade or a registration, also of those that were right.
 
 **Limits.** The repair starts when the table is open on its primary, and an indexer runs. Until it ends, and in older versions, Lance matches the old values.
-A client's own `merge_existing_index_segments`, or its `optimize_indices` beside an outdated full-text segment, commits, and is repaired afterwards.
+A client's own `merge_existing_index_segments`, or its `optimize_indices` beside an outdated full-text segment, commits, and is repaired afterwards [`stock_segment_revives_rewritten_text`].
+A refusal would also hit the commits that are right, since the node cannot tell a merge from a build, or which fragments an outdated segment holds.

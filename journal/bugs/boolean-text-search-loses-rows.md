@@ -7,4 +7,4 @@ a Boolean query of two columns in 10 of 10, also with every row indexed.
 
 **Fix.** The dataset of `to_lance()`, and its `checkout_version`, set `use_scalar_index=False` for those queries. That was right in 10 of 10 runs of each.
 
-**Cost.** The prefilter of such a query scans its columns. **Still open** for a dataset that pylance opens itself, or a pickled copy: the plan is made in the client, and the gateway sees only reads of files.
+**Cost.** The prefilter of such a query scans its columns. **Still open** for a dataset that pylance opens itself, or a pickled copy [`stock_boolean_text_search_loses_rows`]: the plan is made in the client, and the gateway sees only reads of files.

@@ -6,4 +6,4 @@
 
 **Fix.** A second key has the field id, because 2dfe3a81 ignores a request with an unknown field. A request follows its field, and is ignored once that is dropped. One without the key follows the former names of the fields.
 
-**Cost.** The keys of an ignored request stay in the configuration.
+**Cost.** The primary removes an ignored request within 15 s while an indexer polls, as one version.

@@ -36,6 +36,10 @@ pub(crate) fn is_system_index(name: &str) -> bool {
     name.starts_with("__lance")
 }
 
+fn parse_request(json: &str) -> Option<IndexRequest> {
+    serde_json::from_str::<IndexRequest>(json).ok()?.normalize().ok()
+}
+
 /// The current path of the field that `column` named when it was requested, unless that was dropped.
 fn resolve_column(
     definition: &TableDefinition,
@@ -68,9 +72,9 @@ pub(crate) fn list_requests(
     definition: &TableDefinition,
 ) -> Result<BTreeMap<String, IndexRequest>> {
     let (config, schema) = (decode_definition(definition)?.config, decode_schema(definition)?);
-    let parse_request = |(key, value): (&String, &String)| {
+    let resolve_request = |(key, value): (&String, &String)| {
         let name = key.strip_prefix(REQUEST_KEY_PREFIX).filter(|it| !is_system_index(it))?;
-        let mut request = serde_json::from_str::<IndexRequest>(value).ok()?.normalize().ok()?;
+        let mut request = parse_request(value)?;
         if !request.is_rebuild {
             // Release 2dfe3a81 sets a request without this key, or leaves that of an earlier one.
             let field = config.get(&format!("{FIELD_KEY_PREFIX}{name}"));
@@ -80,7 +84,7 @@ pub(crate) fn list_requests(
         }
         Some((name.to_owned(), request))
     };
-    Ok(config.iter().filter_map(parse_request).collect())
+    Ok(config.iter().filter_map(resolve_request).collect())
 }
 
 /// Whether the table has an index, or may have a request for one. It decodes nothing.
@@ -283,6 +287,30 @@ pub fn build_rebuild_withdrawal_commit(
         return Ok(None);
     }
     let (definition, operation) = set_request(&parent.definition, name, None)?;
+    Ok(Some(build_index_commit(parent, transaction_id, operation, Some(definition), None)))
+}
+
+/// A commit on `parent` that removes one request whose column, or whose index to rebuild, has been dropped.
+/// A later column or index of that name would otherwise inherit it.
+pub fn build_obsolete_request_commit(
+    parent: &TableState,
+    transaction_id: TransactionId,
+) -> Result<Option<Intent>> {
+    if !may_have_requests(&parent.definition) {
+        return Ok(None);
+    }
+    let (config, summaries) =
+        (decode_definition(&parent.definition)?.config, summarize_indexes(parent)?);
+    // A later release may have written a request that this one cannot read.
+    let is_obsolete = |(key, value): &(&String, &String)| {
+        key.strip_prefix(REQUEST_KEY_PREFIX).is_some_and(|name| {
+            parse_request(value).is_some()
+                && !summaries.iter().any(|it| it.name == name && it.request.is_some())
+        })
+    };
+    let Some((key, _)) = config.iter().find(is_obsolete) else { return Ok(None) };
+    let (definition, operation) =
+        set_request(&parent.definition, &key[REQUEST_KEY_PREFIX.len()..], None)?;
     Ok(Some(build_index_commit(parent, transaction_id, operation, Some(definition), None)))
 }
 

@@ -63,7 +63,8 @@ pub use fragment::generate_deletion_file;
 pub use index::{find_index_source_version, list_index_files};
 pub use index_summary::{
     build_index_drop_commit, build_index_request_commit, build_index_restoration_commit,
-    build_rebuild_withdrawal_commit, may_have_indexes, summarize_indexes,
+    build_obsolete_request_commit, build_rebuild_withdrawal_commit, may_have_indexes,
+    summarize_indexes,
 };
 pub use key_column::find_key_column;
 pub use key_sequence::{KeySequenceCheck, MIN_SEQUENCE_ROW_COUNT, find_first_sequential_key};

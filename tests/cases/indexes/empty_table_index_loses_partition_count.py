@@ -4,7 +4,8 @@ the rows first.
 
 import numpy as np
 from support.harness import IS_CONTROL, SMALL_CLUSTER, finish
-from support.indexer import IndexedCluster, build_vector_rows, wait_until_indexed
+from support.indexer import IndexedCluster, wait_until_indexed
+from support.searches import build_rows
 
 
 def count_partitions(table):
@@ -14,7 +15,7 @@ def count_partitions(table):
 
 
 with IndexedCluster(*SMALL_CLUSTER) as cluster:
-    rows = build_vector_rows(np.random.default_rng(1).normal(size=(40_000, 16)))
+    rows = build_rows(np.random.default_rng(1).normal(size=(40_000, 16)))
     table = cluster.connect().create_table("images", schema=rows.schema, primary_key="id")
     if IS_CONTROL:
         table.append(rows)

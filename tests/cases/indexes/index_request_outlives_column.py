@@ -1,39 +1,30 @@
-"""A pending index request does not follow a rename of its column, and fails for ever. The control waits for the
-build before the rename.
+"""Two index requests are pending while one column is dropped, and the other is renamed to its name. One request then
+fails for ever, and the other indexes the wrong column. The control waits for the builds before those changes.
 """
 
 import contextlib
-import time
 
 import numpy as np
-import pyarrow as pa
-from support.harness import FAST_STORE, IS_CONTROL, finish
-from support.indexer import IndexedCluster
+from support.harness import IS_CONTROL, SMALL_CLUSTER, finish, wait_until
+from support.indexer import IndexedCluster, wait_until_indexed
+from support.searches import build_rows
 
-INDEX_TIMEOUT_S = 90
+rows = build_rows(np.random.default_rng(0).random((2000, 16)))
+rows = rows.append_column("vector_2", rows["vector"])
 
-
-def wait_for_index(table):
-    deadline = time.time() + INDEX_TIMEOUT_S
-    while (index := table.list_indexes()[0]).is_pending and time.time() < deadline:
-        time.sleep(0.2)
-    return index
-
-
-vectors = np.random.default_rng(0).random(2000 * 16, np.float32)
-rows = pa.table({"id": range(2000), "vector_2": pa.FixedSizeListArray.from_arrays(vectors, 16)})
-with IndexedCluster("--cache-nodes", 1, *FAST_STORE) as cluster:
+with IndexedCluster(*SMALL_CLUSTER) as cluster:
     table = cluster.connect().create_table("memories", rows, primary_key="id")
-    # The lease keeps the request pending, as a long build or a busy indexer would.
+    # The lease keeps the requests pending, as a long build or a busy indexer would.
     with contextlib.nullcontext() if IS_CONTROL else table.pause_compaction():
+        table.create_index("vector", "IVF_FLAT")
         table.create_index("vector_2", "IVF_SQ")
-        if IS_CONTROL:
-            wait_for_index(table)
-        table.snapshot().to_lance().alter_columns({"path": "vector_2", "name": "vector"})
-    index = wait_for_index(table)
+        assert not IS_CONTROL or wait_until_indexed(table)
+        dataset = table.snapshot().to_lance()
+        dataset.drop_columns(["vector"])
+        dataset.alter_columns({"path": "vector_2", "name": "vector"})
+    # The primary removes the obsolete request from the configuration.
+    is_settled = wait_until(lambda: not table.snapshot().to_lance().config(), 90)
+    indexes = [(it.name, it.columns, it.is_pending) for it in table.list_indexes()]
 
-finish(
-    not index.is_pending and index.columns == ["vector"],
-    "a built index of the column 'vector'",
-    index,
-)
+expected_indexes = [("vector_2_idx", ["vector"], False)]
+finish(is_settled and indexes == expected_indexes, (True, expected_indexes), (is_settled, indexes))

@@ -4,7 +4,8 @@ fragment, one is in a batch with a deleted row, and a purge trains the index on 
 
 import numpy as np
 from support.harness import IS_CONTROL, SMALL_CLUSTER, finish, wait_until
-from support.indexer import IndexedCluster, build_vector_rows, wait_until_indexed
+from support.indexer import IndexedCluster, wait_until_indexed
+from support.searches import build_rows
 
 
 def is_indexed():
@@ -14,7 +15,7 @@ def is_indexed():
 with IndexedCluster(*SMALL_CLUSTER) as cluster:
     vectors = np.random.default_rng(1).normal(size=(4600, 8))
     vectors[[3000, 4000], 2] = np.inf if IS_CONTROL else 3e20
-    rows = build_vector_rows(vectors)
+    rows = build_rows(vectors)
     table = cluster.connect().create_table("signals", rows[:3000], primary_key="id")
     table.create_index("vector", "IVF_FLAT", num_partitions=8)
     assert wait_until_indexed(table)

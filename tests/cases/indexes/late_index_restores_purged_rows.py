@@ -8,8 +8,9 @@ import lance
 import lance_namespace
 import numpy as np
 from support.harness import IS_CONTROL, SMALL_CLUSTER, attempt, finish
-from support.indexer import IndexedCluster, build_vector_rows
+from support.indexer import IndexedCluster
 from support.lance_clients import Bucket, connect_namespace
+from support.searches import build_rows
 from support.tcp_proxies import TcpProxy
 
 
@@ -38,7 +39,7 @@ def find_index_files(bucket, value):
 
 SECRET = "secret of row 1000"
 vectors = np.random.default_rng(0).random((1001, 8), dtype=np.float32)
-rows = build_vector_rows(vectors).append_column(
+rows = build_rows(vectors).append_column(
     "text", [[f"kept {key}" for key in range(1000)] + [SECRET]]
 )
 BUILDS = {

@@ -4,8 +4,6 @@ import os
 import subprocess
 import sys
 
-import numpy as np
-import pyarrow as pa
 from support.harness import BINARY, Cluster, wait_until
 
 os.environ.setdefault("LANCE_LOG", "error")
@@ -31,9 +29,3 @@ def wait_until_indexed(table, timeout_s=90):
         return not any(it.is_pending or it.unindexed_row_count for it in table.list_indexes())
 
     return wait_until(is_indexed, timeout_s)
-
-
-def build_vector_rows(vectors, first_id=0):
-    values = pa.array(vectors.astype(np.float32).ravel())
-    column = pa.FixedSizeListArray.from_arrays(values, vectors.shape[1])
-    return pa.table({"id": range(first_id, first_id + len(vectors)), "vector": column})

@@ -1,13 +1,10 @@
 """Tables for filters and searches, and the recall of a search."""
 
-import os
-import subprocess
-import sys
-
 import lancedb
 import numpy as np
 import pyarrow as pa
-from support.harness import BINARY, wait_until
+from support.harness import wait_until
+from support.indexer import start_indexer, wait_until_indexed
 
 SCANNED_ENTRIES = "pennon_search_scanned_entries_total"
 
@@ -16,10 +13,10 @@ def list_ids(dataset):
     return sorted(dataset.to_table(columns=["id"])["id"].to_pylist())
 
 
-def build_rows(vectors):
+def build_rows(vectors, first_id=0):
     values = pa.array(vectors.astype(np.float32).ravel())
     column = pa.FixedSizeListArray.from_arrays(values, vectors.shape[1])
-    return pa.table({"id": range(len(vectors)), "vector": column})
+    return pa.table({"id": range(first_id, first_id + len(vectors)), "vector": column})
 
 
 def generate_vectors(row_count, dimension, seed):
@@ -32,14 +29,8 @@ def generate_vectors(row_count, dimension, seed):
 
 def build_indexes(cluster, table):
     """Starts an indexer, and waits until it has built the table's indexes."""
-    variables = {"PENNON_URL": cluster.url, "PENNON_API_KEY": cluster.key}
-    command = [BINARY, "indexer", "--python", sys.executable]
-    cluster.children.append(subprocess.Popen(command, env=os.environ | variables))
-
-    def is_indexed():
-        return not any(it.is_pending or it.unindexed_row_count for it in table.list_indexes())
-
-    assert wait_until(is_indexed, 300), table.list_indexes()
+    start_indexer(cluster)
+    assert wait_until_indexed(table, 300), table.list_indexes()
 
 
 def load_index(cluster, table, query):

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     LanceCommitter, RunningBuild,
     commit::retry_transient_errors,
-    index_changes::restore_dropped_indexes,
+    index_changes::update_requests,
     index_queue::{IndexErrors, summarize_with_errors},
     peer::{PeerRequest, send_request},
     table_source::CommitSource,
@@ -57,10 +57,11 @@ impl LanceCommitter {
             let versions = heads.filter(may_have_indexes).map(|head| (head.table_id, head.version));
             self.index_queue.sweep_tables(&versions.collect());
             tables.retain(|table| {
-                !table.get_head().numbering.dropped_index_names.is_empty()
+                let head = table.get_head();
+                (may_have_indexes(&head) || !head.numbering.dropped_index_names.is_empty())
                     && self.find_indexable_table(table.get_id()).is_some()
             });
-            self.runtime.background.spawn(restore_dropped_indexes(self.clone(), tables));
+            self.runtime.background.spawn(update_requests(self.clone(), tables));
         }
         for table_id in
             std::iter::from_fn(|| self.index_queue.pop_table()).take(MAX_CLAIM_TABLE_COUNT)

@@ -7,7 +7,7 @@ use pennon_core::{
 };
 use pennon_lance::{
     TableSource, build_empty_commit, build_index_drop_commit, build_index_request_commit,
-    build_index_restoration_commit,
+    build_index_restoration_commit, build_obsolete_request_commit,
 };
 use pennon_transport::run_detached;
 
@@ -72,22 +72,33 @@ pub(super) async fn commit_index_change(
     }
 }
 
-/// Requests the indexes that the last renumbering of each table has dropped. The next sweep repeats
-/// it after a failure, and `pennon status` lists those indexes meanwhile.
-pub(super) async fn restore_dropped_indexes(
-    committer: Arc<LanceCommitter>,
-    tables: Vec<Arc<Table>>,
-) {
+/// Removes the obsolete requests of `tables`, and requests the indexes that a renumbering has dropped.
+/// The next sweep repeats it after a failure.
+pub(super) async fn update_requests(committer: Arc<LanceCommitter>, tables: Vec<Arc<Table>>) {
     for table in tables {
-        if let Err(error) = restore_table_indexes(&committer, &table).await {
-            tracing::debug!(table_id = %table.get_id(), %error, "cannot restore dropped indexes");
+        let update = async {
+            let build_intent = |id| build_obsolete_request_commit(&table.get_head(), id);
+            // A commit pauses the table's writers, which most tables must not notice.
+            while build_intent(TransactionId::default())?.is_some() {
+                committer.commit_on_head(&table, build_intent).await?;
+            }
+            restore_dropped_indexes(&committer, &table).await
+        };
+        if let Err(error) = update.await {
+            tracing::debug!(table_id = %table.get_id(), %error, "cannot update index requests");
         }
     }
 }
 
-async fn restore_table_indexes(committer: &Arc<LanceCommitter>, table: &Arc<Table>) -> Result<()> {
+async fn restore_dropped_indexes(
+    committer: &Arc<LanceCommitter>,
+    table: &Arc<Table>,
+) -> Result<()> {
     let (catalog, table_id) = (&committer.cluster.catalog, table.get_id());
-    let Some(first_version) = table.get_head().numbering.first_version else { return Ok(()) };
+    let numbering = table.get_head().numbering;
+    let first_version =
+        numbering.first_version.filter(|_| !numbering.dropped_index_names.is_empty());
+    let Some(first_version) = first_version else { return Ok(()) };
     let source = CommitSource::open(committer, table, false).await?;
     let restore = async {
         let old_state = source.retain_table_state(Version(first_version.0 - 1)).await?;
