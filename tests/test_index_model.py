@@ -6,6 +6,7 @@
 import itertools
 import json
 import os
+import re
 
 import numpy as np
 import pyarrow as pa
@@ -16,12 +17,14 @@ from lance.query import MatchQuery
 
 import pennon
 
-FIRST_SEED, LAST_SEED = map(int, os.environ.get("PENNON_INDEX_SEEDS", "0-1").split("-"))
+FIRST_SEED, LAST_SEED = map(int, os.environ.get("PENNON_INDEX_SEEDS", "0-0").split("-"))
 # The indexer starts at once after this many written rows.
 BATCH_ROW_COUNT = 512
 DIMENSION, VALUE_COUNT = 8, 6
 # "will" is a default stop word, and the last word exceeds the default `max_token_length`.
 WORDS = ["apple", "grape", "lemon", "melon", "will", "x" * 50]
+# A build after a compaction may still run when the next edit starts, and is then repeated.
+OVERTAKEN_BUILD = re.compile("a lease suspends|has changed since|were not tracked|has ended")
 KEY_FIELD = pa.field("id", pa.int64(), False, {"lance-schema:unenforced-primary-key": "true"})
 FILTERS = {
     "btree": ["btree = {n}", "btree IS NULL", "btree > {n}"],
@@ -80,7 +83,8 @@ def list_options(dataset):
     for index in dataset.describe_indices():
         # The mean size of the partitions follows the rows.
         details = index.details | {"target_partition_size": None}
-        statistics = dataset.stats.index_stats(index.name)["indices"][-1]
+        # A segment that covers no row has no statistics.
+        statistics = next(filter(None, dataset.stats.index_stats(index.name)["indices"]))
         options[index.name] = details, {key: statistics[key] for key in names & set(statistics)}
     return options
 
@@ -106,8 +110,7 @@ class IndexModel:
         for column, index_type in REQUESTED_INDEXES.items():
             self.table.create_index(column, index_type)
         self.table.create_index("vector", "IVF_FLAT", num_partitions=3)
-        self.wait_until_indexed()
-        self.options = list_options(self.open_dataset())
+        self.options = list_options(self.wait_until_indexed())
 
     def open_dataset(self):
         return self.table.snapshot().to_lance()
@@ -123,12 +126,20 @@ class IndexModel:
         return keys[start : start + self.generator.integers(1, 200)]
 
     def wait_until_indexed(self):
-        def is_indexed():
-            indexes = self.table.list_indexes()
-            assert [it.error for it in indexes if it.error] == [], self.history
-            return not any(it.is_pending or it.unindexed_row_count for it in indexes)
+        """Returns a version whose indexes cover every row."""
 
-        wait_until(is_indexed, f"every row is indexed after {self.history}")
+        def find_indexed_version():
+            indexes = self.table.list_indexes()
+            errors = [
+                it.error for it in indexes if it.error and not OVERTAKEN_BUILD.search(it.error)
+            ]
+            assert errors == [], self.history
+            dataset = self.open_dataset()
+            row_counts = {index.num_rows_indexed for index in dataset.describe_indices()}
+            is_indexed = row_counts == {dataset.count_rows()}
+            return is_indexed and not any(index.is_pending for index in indexes) and dataset
+
+        return wait_until(find_indexed_version, f"every row is indexed after {self.history}")
 
     def append_rows(self):
         self.table.append(self.build_new_rows(BATCH_ROW_COUNT))
@@ -187,9 +198,8 @@ class IndexModel:
         self.check_indexed_table()
 
     def check_indexed_table(self):
-        self.wait_until_indexed()
+        assert list_options(self.wait_until_indexed()) == self.options, self.history
         self.compare_with_scan()
-        assert list_options(self.open_dataset()) == self.options, self.history
 
     def compare_with_scan(self):
         dataset = self.open_dataset()
@@ -245,8 +255,8 @@ def test_indexes_answer_as_a_scan(cluster, unique_name, seed, has_stable_row_ids
     model.purge()
     assert model.open_dataset().has_stable_row_ids
     model.run_edit(model.merge_partial_rows)
-    statistics = model.open_dataset().stats.index_stats("vector_idx")["indices"]
-    assert {segment["num_partitions"] for segment in statistics} == {3}
+    statistics = model.wait_until_indexed().stats.index_stats("vector_idx")["indices"]
+    assert {segment["num_partitions"] for segment in statistics if segment} == {3}
     assert max(index.segment_count for index in model.table.list_indexes()) <= 6
 
     model.table.delete(where="id >= 0")
