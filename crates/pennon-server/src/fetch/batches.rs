@@ -2,8 +2,8 @@
 
 use std::{ops::Range, sync::Arc};
 
-use arrow::array::RecordBatch;
-use pennon_core::{Result, Version};
+use arrow::{array::RecordBatch, datatypes::DataType};
+use pennon_core::{Result, RowId, Version};
 use pennon_proto::service::{FetchReplySplitter, FetchRequest};
 use pennon_rows::RowCodec;
 
@@ -65,6 +65,24 @@ impl EncodedBatch {
     }
 
     pub fn decode_rows(self) -> Result<RecordBatch> {
-        self.source.1.decode_batch(&self.source.0, self.indexes)
+        Self::decode_together(&[self])
+    }
+
+    /// One batch, with one dictionary for each dictionary field. `batches` must not be empty.
+    pub fn decode_together(batches: &[Self]) -> Result<RecordBatch> {
+        FetchedRows::decode_batch(&batches[0].source.0, batches.iter().flat_map(Self::iter_rows))
+    }
+
+    pub fn has_dictionary(&self) -> bool {
+        let fields = self.source.0.get_schema().flattened_fields();
+        fields.iter().any(|field| matches!(field.data_type(), DataType::Dictionary(..)))
+    }
+
+    pub fn measure_encoded_bytes(&self) -> usize {
+        self.iter_rows().map(|(_, row)| row.len()).sum()
+    }
+
+    fn iter_rows(&self) -> impl Iterator<Item = (RowId, &[u8])> {
+        self.source.1.reply.iter_rows().flatten().take(self.indexes.end).skip(self.indexes.start)
     }
 }

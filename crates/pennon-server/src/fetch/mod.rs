@@ -96,7 +96,7 @@ impl FetchedRows {
 
     /// The rows that are present, with a `_rowid` column after the requested ones.
     pub fn to_record_batch(&self) -> Result<RecordBatch> {
-        self.decode_batch(&self.build_codec()?, 0..usize::MAX)
+        Self::decode_batch(&self.build_codec()?, self.reply.iter_rows().flatten())
     }
 
     fn build_codec(&self) -> Result<RowCodec> {
@@ -109,12 +109,10 @@ impl FetchedRows {
     }
 
     /// As [`Self::to_record_batch`], for the present rows at `indexes`.
-    fn decode_batch(
-        &self,
+    fn decode_batch<'a>(
         codec: &RowCodec,
-        indexes: std::ops::Range<usize>,
+        rows: impl Iterator<Item = (pennon_core::RowId, &'a [u8])>,
     ) -> Result<RecordBatch> {
-        let rows = self.reply.iter_rows().flatten().take(indexes.end).skip(indexes.start);
         let (row_ids, rows): (Vec<u64>, Vec<_>) = rows.map(|(id, row)| (id.0, row)).unzip();
         let (schema, mut arrays, _) = codec.decode_rows(&rows)?.into_parts();
         arrays.push(Arc::new(UInt64Array::from(row_ids)));

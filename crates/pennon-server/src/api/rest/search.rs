@@ -20,7 +20,7 @@ use serde::Deserialize;
 
 use super::{call::refuse_branch, error::ApiResult, json::JsonCall, parameters::TABLE_ID_HEADER};
 use crate::{
-    fetch::Fetcher,
+    fetch::{EncodedBatch, Fetcher},
     runtime::{MemoryBudget, MemoryClass},
     search::SearchHits,
 };
@@ -158,12 +158,17 @@ async fn encode_hits(
     }
     let (mut distances, mut output) = (&distances[offset..], None);
     let mut reservation = memory.create_empty_reservation(MemoryClass::Reply);
-    for batch in fetcher.fetch_batches(fetch, false).await? {
-        let batch = batch?;
+    let mut batches = fetcher.fetch_batches(fetch, false).await?;
+    while let Some(batch) = batches.next().transpose()? {
+        // An IPC file cannot replace a dictionary, so such a reply is one batch.
+        let joined_count = if batch.has_dictionary() { usize::MAX } else { 0 };
+        let parts = std::iter::once(Ok(batch)).chain(batches.by_ref().take(joined_count));
+        let parts: Vec<_> = parts.collect::<Result<_>>()?;
+        let added_bytes = parts.iter().map(|part| part.padding_bytes).sum::<usize>()
+            + parts[1..].iter().map(EncodedBatch::measure_encoded_bytes).sum::<usize>();
         // The fetch holds memory of this class, so a wait could block the other holders.
-        reservation
-            .try_resize(reservation.get_size_bytes() + BATCH_COPY_COUNT * batch.padding_bytes)?;
-        let (version, mut rows) = (batch.get_version(), batch.decode_rows()?);
+        reservation.try_resize(reservation.get_size_bytes() + BATCH_COPY_COUNT * added_bytes)?;
+        let (version, mut rows) = (parts[0].get_version(), EncodedBatch::decode_together(&parts)?);
         let batch_distances = distances.split_off(..rows.num_rows()).unwrap_or_default();
         if !has_row_ids {
             rows.remove_column(rows.num_columns() - 1);
