@@ -22,7 +22,8 @@ silently change programs that follow the manual of 2dfe3a81. Only the rounding t
 A filter that Lance refuses keeps its documented meaning, such as a plain string for a time. `kind = "a"` stays a string, which pylance accepts and
 LanceDB refuses. It is refused on the left of an operator, where a misspelled column is likelier than a string.
 
-**Tests.** The four cases, and `test_filter_model.py`, which compares searches, counts and deletes on 55 columns. It fails on 2dfe3a81 with its first seed.
+**Tests.** The four cases, and `test_filter_model.py`, which compares searches, counts and deletes on 55 columns. It fails on 2dfe3a81 with its first seed,
+and passed 40 seeds of 600 filters. The next section has the expected failures `lance_filter_on_two_lists_selects_nulls` and `json_infinity_differs_in_lance_scan`.
 
 **Cost.** Those filters are refused.
 
