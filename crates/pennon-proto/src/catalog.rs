@@ -3,6 +3,7 @@
 mod barrier;
 mod barrier_spacing;
 mod command;
+mod coverage;
 mod feed;
 mod identity;
 mod new_names;
@@ -15,6 +16,7 @@ use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 pub use barrier::*;
 pub use barrier_spacing::*;
 pub use command::*;
+pub use coverage::*;
 pub use feed::*;
 pub use identity::*;
 use pennon_core::{
@@ -408,7 +410,8 @@ pub struct TableLoad {
     pub table_id: TableId,
     pub fetches_per_s: f32,
     pub cached_bytes: u64,
-    /// The share of the table's bytes in the shards that the node serves or warms.
+    /// The share of the table's bytes in the shards that the node serves or warms, less the gaps in
+    /// its second copies.
     pub placed_share: f32,
     #[serde(default)]
     pub page_ratios: pennon_core::PageRatios,
@@ -434,6 +437,9 @@ pub struct LoadReport {
     /// The sum of [`TableLoad::cached_bytes`] over the placed tables that `tables` omits.
     #[serde(default)]
     pub unlisted_bytes: u64,
+    /// `None` from a node of release 2dfe3a81.
+    #[serde(default)]
+    pub coverage: Option<CoverageReport>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -502,4 +508,6 @@ pub struct CacheNodeUsage {
     /// The events of its change feed that it has not applied. `None` without a session.
     #[serde(default)]
     pub lag_event_count: Option<u64>,
+    #[serde(default)]
+    pub coverage: Option<CoverageReport>,
 }

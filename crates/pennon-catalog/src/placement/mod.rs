@@ -1,6 +1,7 @@
 //! Placement: which cache nodes hold which tables.
 
 mod capacity;
+mod controller;
 mod monitor;
 mod planner;
 mod selection;

@@ -188,6 +188,7 @@ impl UsageMeter {
             fetch_samples: self.fetch_samples.clone(),
             is_cut_off_from_store: *placer.is_cut_off_from_store.lock(),
             unlisted_bytes: small_tables.cached_bytes.saturating_sub(self.listed_small_bytes),
+            coverage: None,
         });
     }
 }
