@@ -13,8 +13,10 @@ use tokio::time::Instant;
 
 use super::{
     capacity::compute_table_capacity,
+    coverage::{Coverage, CoverageTracker},
     monitor::{NodeMonitor, NodeReport},
     planner::{Departures, NodeInput, NodeState, TableInput, plan_placements},
+    residency::Residencies,
     selection::{MAJOR_SHARE, TableSelector},
     splitting::RowSamples,
     table_loads::{TableLoads, TableSize},
@@ -60,6 +62,8 @@ pub(super) struct Controller {
     /// Smoothed table bytes.
     node_capacities: BTreeMap<NodeId, f64>,
     departures: Departures,
+    coverage: CoverageTracker,
+    residencies: Residencies,
     /// The cache nodes in the metadata at the last check.
     known_node_ids: BTreeSet<NodeId>,
     /// When this leader first saw each node as unreachable.
@@ -81,6 +85,8 @@ impl Controller {
             fetch_samples: BTreeMap::new(),
             node_capacities: BTreeMap::new(),
             departures: Departures::new(),
+            coverage: CoverageTracker::default(),
+            residencies: Residencies::default(),
             known_node_ids: BTreeSet::new(),
             unreachable_since: BTreeMap::new(),
         }
@@ -123,12 +129,14 @@ impl Controller {
             let known_incarnation = known_incarnations.get(&info.id);
             if known_incarnation != Some(incarnation) {
                 incarnations.push((info.id, *incarnation));
-                restarted_nodes.extend(known_incarnation.map(|_| info.id));
+                if known_incarnation.is_some() {
+                    restarted_nodes.insert(info.id);
+                    self.coverage.record_restart(info.id);
+                }
             }
             // A returning process would make its fetches wait for the commits that it has missed.
             if metadata.unreachable_nodes.contains(&info.id)
-                && (known_incarnation != Some(incarnation)
-                    || is_node_current(info.id))
+                && (known_incarnation != Some(incarnation) || is_node_current(info.id))
             {
                 changes.push(MetadataChange::Reachability { node_id: info.id, is_reachable: true });
                 if now - self.unreachable_since[&info.id] > MAX_WARM_ABSENCE {
@@ -146,8 +154,7 @@ impl Controller {
             });
             shortest_silence = shortest_silence.min(now - heard_at);
             longest_silence = longest_silence.max(now - heard_at);
-            if now - heard_at >= node_timeout && !metadata.unreachable_nodes.contains(&node_id)
-            {
+            if now - heard_at >= node_timeout && !metadata.unreachable_nodes.contains(&node_id) {
                 tracing::warn!(%node_id, "a cache node has stopped reporting");
                 changes.push(MetadataChange::Reachability { node_id, is_reachable: false });
             }
@@ -175,19 +182,27 @@ impl Controller {
                 || fresh_reports().any(is_warmed))
         {
             changes.iter().for_each(|change| change.clone().apply_to(&mut metadata));
+            let is_reachable = |it: &&NodeReport| !metadata.unreachable_nodes.contains(&it.info.id);
+            let epoch = state.metadata.placement_epoch;
+            self.coverage.update_nodes(reports.values().filter(is_reachable), epoch);
+            self.residencies.remove_expired(&metadata, now);
             if is_periodic {
                 self.fetch_samples.retain(|table_id, _| state.tables.contains_key(table_id));
                 fresh_reports().for_each(|report| self.record_fetch_samples(&report.load));
             }
             let tables = self.describe_tables(state, fresh_reports(), is_periodic, now);
+            let copies = tables.iter().flat_map(|table| table.copies.values());
+            let copy_count = copies.filter(|copy| copy.coverage == Coverage::Deficient).count();
+            if is_periodic && copy_count > 0 {
+                tracing::info!(copy_count, "some copies lack rows that another replica has");
+            }
             self.update_capacities(state, &reports, &tables, is_periodic);
             let build_node = |info: &CacheNodeInfo| {
                 let report = reports.get(&info.id);
                 let silence = now - report.map_or(self.started_at, |report| report.received_at);
                 let state = match metadata.unreachable_nodes.contains(&info.id) {
-                    true if silence >= self.replication_delay => {
-                        NodeState::Lost
-                    }
+                    true if silence >= self.replication_delay => NodeState::Lost,
+                    true if info.is_draining => NodeState::UnreachableAndDraining,
                     true => NodeState::Unreachable,
                     false if info.is_draining => NodeState::Draining,
                     false => NodeState::Serving,
@@ -205,6 +220,8 @@ impl Controller {
                     id: info.id,
                     state,
                     capacity_bytes: self.node_capacities.get(&info.id).map_or(0, |it| *it as u64),
+                    free_bytes: report
+                        .map_or(0, |it| it.load.capacity_bytes.saturating_sub(it.load.live_bytes)),
                     has_disk_tier: report.is_some_and(|report| report.load.has_disk_tier),
                     zone_number: first_node.map_or(info.id, |node| node.id).0 as usize,
                     has_restarted: restarted_nodes.contains(&info.id),
@@ -216,11 +233,11 @@ impl Controller {
                 }
             };
             // The planner takes every shard off a node that it does not know.
-            let is_planned = |info: &&CacheNodeInfo| {
-                !(info.is_draining && metadata.unreachable_nodes.contains(&info.id))
+            let is_planned = |(info, node): &(&CacheNodeInfo, NodeInput)| {
+                !(info.is_draining && node.state == NodeState::Lost)
             };
-            let nodes: Vec<_> =
-                metadata.cache_nodes.values().filter(is_planned).map(build_node).collect();
+            let nodes = metadata.cache_nodes.values().map(|info| (info, build_node(info)));
+            let nodes: Vec<_> = nodes.filter(is_planned).map(|(_, node)| node).collect();
             let is_rebalancing = is_periodic && !self.is_collecting_load(now);
             let sample_rows = |table: &TableInput| {
                 let head = state.tables[&table.id].history.get_head();
@@ -230,11 +247,12 @@ impl Controller {
                 plan_placements(&nodes, &tables, sample_rows, &mut self.departures, is_rebalancing)
                     .into_iter();
             self.selector.is_idle = placements.len() == 0;
-            changes.extend(
-                placements.map(|(id, placement)| {
-                    MetadataChange::Placement(id, Some(Arc::new(placement)))
-                }),
-            );
+            for (table_id, placement) in placements {
+                let old_placement = &metadata.placements[&table_id];
+                self.coverage.record_placement(&metadata, table_id, old_placement, &placement);
+                self.residencies.record_placement(table_id, old_placement, &placement, now);
+                changes.push(MetadataChange::Placement(table_id, Some(Arc::new(placement))));
+            }
         }
         if is_periodic {
             self.planned_at = now;
@@ -320,14 +338,21 @@ impl Controller {
         let large_tables = usage
             .iter()
             .filter(|it| self.selector.is_large((it.1.1 as f64 * it.1.2.get_total()) as u64));
-        let major_ids = hot_tables.map(|it| it.0).chain(large_tables.map(|it| *it.0)).collect();
+        let mut major_ids = self.coverage.list_suspect_tables(&state.metadata);
+        major_ids.extend(hot_tables.map(|it| it.0).chain(large_tables.map(|it| *it.0)));
         let selected_tables = self.selector.select_tables(state, &major_ids, is_periodic);
         let describe_table = |(id, weight)| {
             let (current_load, _, ratios) = usage.get(&id).copied().unwrap_or_default();
             let smoothed_load = self.table_loads.get_load(id);
+            let placement = state.metadata.placements.get(&id)?.clone();
             Some(TableInput {
                 id,
-                placement: state.metadata.placements.get(&id)?.clone(),
+                copies: self.coverage.describe_copies(id, &placement, now),
+                placement,
+                current_fetches_per_s: current_load,
+                has_uncertain_load: self.table_loads.has_surge(id)
+                    || self.residencies.is_inherited(id, now),
+                recent_shards: self.residencies.list_recent_shards(id),
                 size_bytes: compute_size_bytes(id)?,
                 key_share: ratios.get_key_share(),
                 weight,

@@ -2,8 +2,10 @@
 
 mod capacity;
 mod controller;
+mod coverage;
 mod monitor;
 mod planner;
+mod residency;
 mod selection;
 mod splitting;
 mod table_loads;

@@ -97,9 +97,14 @@ impl NodeMonitor {
         self.record_heartbeat_at(heartbeat, Instant::now())
     }
 
-    pub(super) fn record_heartbeat_at(&self, heartbeat: Heartbeat, received_at: Instant) -> Result<()> {
+    pub(super) fn record_heartbeat_at(
+        &self,
+        heartbeat: Heartbeat,
+        received_at: Instant,
+    ) -> Result<()> {
         let Heartbeat { node: info, incarnation, report, release, .. } = heartbeat;
-        let coverage = report.as_ref().map(|it| Some(Arc::new(it.coverage.as_ref()?.build_index())));
+        let coverage =
+            report.as_ref().map(|it| Some(Arc::new(it.coverage.as_ref()?.build_index())));
         let mut reports = self.reports.lock();
         if let Some(holder) = reports.get(&info.id).filter(|it| it.incarnation != incarnation) {
             let is_restart = holder.info.rpc_address == info.rpc_address;

@@ -4,6 +4,7 @@
 //! the new copy serves. A move is those two steps, so a shard never has fewer copies during it.
 
 mod copy_choice;
+mod removal;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,6 +14,7 @@ use std::{
 use pennon_core::{KeySlice, NodeId, RowId, TableId, TablePlacement};
 
 use super::{
+    coverage::{CopyId, CopyInput, CopyInputs, Coverage},
     splitting::{RowSamples, ShardLimits, ShardRange, TableSplitter},
     working_set::estimate_working_sets,
 };
@@ -52,6 +54,8 @@ const MIN_FETCHES_PER_S: f64 = 2000.0;
 /// Shards move once a node is this far from the mean, in load or in bytes.
 const LOAD_TOLERANCE: f64 = 0.08;
 const BYTES_TOLERANCE: f64 = 0.25;
+/// A node that restarts gives way only to a replica that lacks no more, since its disk may be warm.
+const MAX_INTACT_MISSING_SHARE: f64 = 0.5;
 /// What a shard costs a node besides its rows. It also spreads empty tables.
 pub(super) const SHARD_OVERHEAD_BYTES: f64 = 1024.0;
 const MAX_WARMING_SHARDS_PER_NODE: usize = 256;
@@ -60,6 +64,8 @@ const MAX_MOVES_PER_STEP: usize = 64;
 const MOVE_OVERHEAD_SHARE: f64 = 0.01;
 /// No shard moves for balance while more than this share of all bytes waits for its second copy.
 const MAX_REPAIR_SHARE: f64 = 0.005;
+/// No move for balance starts while copies of this share of the capacity are warming.
+const MAX_WARMING_SHARE: f64 = 0.02;
 const MIN_MOVE_GAIN: f64 = 1e-5;
 /// After a move, the source must exceed the target's earlier usage by this share of the shard's
 /// bytes. Reported sizes and capacities fluctuate, so equal usages never compare as equal.
@@ -72,6 +78,8 @@ pub(super) enum NodeState {
     Draining,
     /// Expected to return, so it still counts as a copy.
     Unreachable,
+    /// It gives its copies up as a draining node does, but none of them for an emptier one.
+    UnreachableAndDraining,
     /// Its copies are replaced, but each stays listed until that has happened.
     Lost,
 }
@@ -82,6 +90,8 @@ pub(super) struct NodeInput {
     pub state: NodeState,
     /// The table bytes that the node can hold, or 0 if it has not reported.
     pub capacity_bytes: u64,
+    /// What its cache can take without an eviction.
+    pub free_bytes: u64,
     pub has_disk_tier: bool,
     /// Also set for a node that returns after a long absence. Either may lack rows of its shards.
     pub has_restarted: bool,
@@ -114,13 +124,20 @@ pub(super) struct TableInput {
     pub fetches_per_s: f64,
     /// As `fetches_per_s`, but it falls at once when the fetches stop.
     pub ongoing_fetches_per_s: f64,
+    /// Of the last second alone, also during a surge.
+    pub current_fetches_per_s: f64,
+    /// Whether `fetches_per_s` may be far too low, as during a surge or for a new leader.
+    pub has_uncertain_load: bool,
+    /// The first row ids of the shards whose last copy has not yet repaid its making, ascending.
+    pub recent_shards: Vec<RowId>,
+    pub copies: CopyInputs,
     /// Row ids of recent fetches, each with the number of fetches that it stands for.
     pub fetch_samples: Vec<(RowId, f32)>,
 }
 
 /// The replicas that leave a shard once its warming copies serve, with its first row id. Without
 /// it, the planner would take a move in progress for a further copy.
-pub(super) type Departures = BTreeSet<(TableId, RowId, NodeId)>;
+pub(super) type Departures = BTreeSet<CopyId>;
 
 /// Nodes are indexes into the planner's lists.
 #[derive(Clone, Default)]
@@ -135,6 +152,14 @@ struct Shard {
     bytes: f64,
     load: f64,
     ongoing_load: f64,
+    /// The higher of `load` and that of the last second.
+    peak_load: f64,
+    /// Whether it does not move for balance, and its copies outrank new second copies.
+    keeps_copies: bool,
+    /// Those that are not complete.
+    copies: Vec<(usize, CopyInput)>,
+    /// The first of the replicas before this step.
+    listed_primary: Option<usize>,
     weight: f64,
     replicas: Vec<usize>,
     /// A replica on a lost node. Without its listing, a node that returns would delete the shard's
@@ -178,6 +203,10 @@ impl Shard {
 struct Account {
     capacity: f64,
     bytes: f64,
+    /// The bytes of its replicas that are not planned, which take room until they have left.
+    departing_bytes: f64,
+    /// What the gaps in its copies may take.
+    free_bytes: f64,
     /// The part of `bytes` for which it is the primary, and which it cannot drop to make room.
     first_copy_bytes: f64,
     load: f64,
@@ -245,6 +274,7 @@ pub(super) fn plan_placements(
     }
     for shard in &mut shards {
         planner.add_copies(shard, is_rebalancing);
+        planner.replace_deficient_copies(shard, is_rebalancing);
     }
     planner.drop_excess_copies(&mut shards);
     if is_rebalancing {
@@ -290,7 +320,9 @@ impl<'a> Planner<'a> {
             let capacity = Some(node.capacity_bytes).filter(|bytes| *bytes > 0).or(max_capacity);
             let UnplannedTables { bytes, first_copy_bytes, load } = node.unplanned_tables;
             let capacity = capacity.unwrap_or(u64::MAX) as f64;
-            Account { capacity, bytes, first_copy_bytes, load, ..Account::default() }
+            let free_bytes =
+                (node.free_bytes as f64 - (1.0 - KEEP_UTILIZATION) * capacity).max(0.0);
+            Account { capacity, bytes, free_bytes, first_copy_bytes, load, ..Account::default() }
         };
         let is_member = |node: &usize| {
             matches!(nodes[*node].state, NodeState::Serving | NodeState::Unreachable)
@@ -311,6 +343,10 @@ impl<'a> Planner<'a> {
 
     fn is_reachable(&self, node: usize) -> bool {
         self.nodes[node].state <= NodeState::Draining
+    }
+
+    fn is_draining(&self, node: usize) -> bool {
+        matches!(self.nodes[node].state, NodeState::Draining | NodeState::UnreachableAndDraining)
     }
 
     fn is_serving(&self, node: usize) -> bool {
@@ -356,8 +392,14 @@ impl<'a> Planner<'a> {
         let listed_nodes = placement.get_replicas(source_index).iter();
         let lost_replica = (listed_nodes.filter_map(|id| node_indexes.get(id).copied()))
             .find(|node| self.nodes[*node].state == NodeState::Lost);
+        let copies = table.copies.range((source_index, NodeId(0))..(source_index + 1, NodeId(0)));
         let mut shard = Shard {
             lost_replica,
+            copies: copies.filter_map(|(key, copy)| Some((find_node(&key.1)?, *copy))).collect(),
+            keeps_copies: table.has_uncertain_load
+                || table.recent_shards.binary_search(&source_row_id).is_ok(),
+            listed_primary: replicas.first().copied(),
+            peak_load: table.fetches_per_s.max(table.current_fetches_per_s) * range.load_share,
             table_id: table.id,
             first_row_id: range.first_row_id,
             has_siblings,
@@ -371,27 +413,36 @@ impl<'a> Planner<'a> {
             ..Shard::default()
         };
         let warming_ids = placement.warming_nodes.iter().filter(|entry| entry.0 == source_index);
-        for node in warming_ids
-            .filter_map(|(_, id)| find_node(id))
-            .filter(|node| self.nodes[*node].state != NodeState::Draining)
+        for node in
+            warming_ids.filter_map(|(_, id)| find_node(id)).filter(|it| !self.is_draining(*it))
         {
             let is_warmed = self.nodes[node].warmed_shards.contains(&(table.id, source_row_id));
-            if is_warmed && self.is_serving(node) {
+            // The node's repairs get time to complete a copy that its warming left behind.
+            if is_warmed
+                && self.is_serving(node)
+                && shard.get_copy(node).coverage != Coverage::Behind
+            {
                 shard.promoted.push(node)
             } else {
                 shard.warming.push(node)
             }
         }
         shard.replicas.extend(&shard.promoted);
-        let is_intact = |&node: &usize| self.is_reachable(node) && !self.nodes[node].has_restarted;
+        let is_intact = |&node: &usize| {
+            self.is_best_copy(&shard, node)
+                && shard.get_copy(node).missing_share <= MAX_INTACT_MISSING_SHARE
+                && !self.nodes[node].has_restarted
+        };
         if shard.replicas.iter().any(is_intact) {
-            let restarted = shard.replicas.extract_if(.., |node| self.nodes[*node].has_restarted);
+            let warms_again =
+                |it: &mut usize| self.nodes[*it].has_restarted && !self.is_draining(*it);
+            let restarted = shard.replicas.extract_if(.., warms_again);
             shard.warming.extend(restarted);
         }
         let is_staying = |node: &usize| {
-            let NodeInput { id, state, .. } = self.nodes[*node];
-            state != NodeState::Draining
-                && !(shard.is_moving() && departures.contains(&(table.id, source_row_id, id)))
+            let id = self.nodes[*node].id;
+            !(self.is_draining(*node)
+                || shard.is_moving() && departures.contains(&(table.id, source_row_id, id)))
         };
         shard.planned =
             shard.replicas.iter().chain(&shard.warming).copied().filter(is_staying).collect();
@@ -414,8 +465,10 @@ impl<'a> Planner<'a> {
         let mut candidates = Vec::new();
         for (index, shard) in shards.iter_mut().enumerate() {
             (shard.desired_count, shard.min_count) = (1, 1);
-            let existing_count =
+            let listed_count =
                 shard.planned.len().max(shard.replicas.len().saturating_sub(shard.promoted.len()));
+            let stand_in_count = shard.copies.iter().filter(|copy| copy.1.is_stand_in).count();
+            let existing_count = listed_count.saturating_sub(stand_in_count);
             for copy_count in 2..=member_count {
                 let exists = copy_count <= existing_count;
                 let shard_load = shard.load * if exists { 2.0 } else { 1.0 };
@@ -425,16 +478,22 @@ impl<'a> Planner<'a> {
                 if copy_count > 2 && !is_needed_for_load && (is_rebalancing || !exists) {
                     break;
                 }
-                candidates.push((is_needed_for_load, load / shard.bytes, index, exists));
+                // The noise of a low rate must not exchange one second copy for another.
+                let certain_load = if exists { load } else { (load - load.sqrt()).max(0.0) };
+                candidates.push((is_needed_for_load, certain_load / shard.bytes, index, exists));
             }
         }
-        let has_lost_copy = self.has_lost_copy;
+        let is_kept = |&(_, _, index, exists): &(bool, f64, usize, bool)| {
+            exists && (self.has_lost_copy || shards[index].keeps_copies)
+        };
         // Among tables with no fetches, as during a bulk load, a small one is easier to add again.
         candidates.sort_by(|left, right| {
+            let get_density = |index: usize| shards[index].load / shards[index].bytes;
+            let compare_loads = || get_density(right.2).total_cmp(&get_density(left.2));
             let compare_bytes = || shards[right.2].bytes.total_cmp(&shards[left.2].bytes);
-            let order = (right.0, right.3 && has_lost_copy).cmp(&(left.0, left.3 && has_lost_copy));
+            let order = (right.0, is_kept(right)).cmp(&(left.0, is_kept(left)));
             let order = order.then(right.1.total_cmp(&left.1));
-            order.then(right.3.cmp(&left.3)).then_with(compare_bytes)
+            order.then(right.3.cmp(&left.3)).then_with(compare_loads).then_with(compare_bytes)
         });
         let mut hot_bytes = 0.0;
         for (is_needed_for_load, _, index, exists) in candidates {
@@ -459,17 +518,26 @@ impl<'a> Planner<'a> {
             shard.warming.iter().for_each(|node| self.accounts[*node].warming_count += 1);
         }
         for shard in shards {
-            // An unreachable node may return with its disk, and the node that stands in for it then leaves.
-            let is_reachable = shard.planned.iter().all(|node| self.is_reachable(*node));
-            while is_reachable && shard.planned.len() > shard.desired_count {
+            // A node that is unreachable or has not reported may have the best copy.
+            let is_known = |node: &usize| match shard.warming.contains(node) {
+                true => self.is_reachable(*node),
+                false => !self.is_unknown(shard, *node),
+            };
+            let is_comparable = shard.planned.iter().all(is_known);
+            let has_complete_copy =
+                shard.replicas.iter().any(|it| self.is_complete_copy(shard, *it));
+            while is_comparable && shard.planned.len() > shard.desired_count {
                 let rank = |node: usize| {
                     let is_old = !shard.warming.contains(&node) && !shard.promoted.contains(&node);
-                    // A lost node has returned before its replacement was warm.
-                    let is_unfinished =
-                        shard.warming.contains(&node) && !self.nodes[node].has_restarted;
+                    // A lost node has returned before its replacement was warm. Without a complete
+                    // replica, a node that warms after its restart may have the best copy.
+                    let is_unfinished = has_complete_copy
+                        && shard.warming.contains(&node)
+                        && !self.nodes[node].has_restarted;
                     // After a bulk load that overfilled the caches, only the primary's copy is whole.
                     let is_second = shard.replicas.first() != Some(&node);
                     (
+                        shard.is_behind(node).then(|| shard.get_copy(node).missing_share),
                         self.count_zone_peers(&shard.planned, node),
                         is_unfinished,
                         is_old,
@@ -486,13 +554,12 @@ impl<'a> Planner<'a> {
             shard.warming.retain(|node| shard.planned.contains(node));
             let is_complete =
                 shard.planned.len() == shard.desired_count && shard.warming.is_empty();
-            if is_complete && shard.planned.iter().any(|node| self.is_reachable(*node)) {
-                shard.replicas.retain(|node| shard.planned.contains(node));
+            if is_complete {
+                self.remove_replicas(shard, |_| true);
             } else if !shard.promoted.is_empty() && shard.warming.is_empty() {
                 // The source of a transfer leaves although the shard then lacks a second copy.
-                shard
-                    .replicas
-                    .retain(|node| shard.planned.contains(node) || !self.is_serving(*node));
+                let nodes = self.nodes;
+                self.remove_replicas(shard, |node| nodes[node].state == NodeState::Serving);
             }
         }
     }
@@ -500,27 +567,36 @@ impl<'a> Planner<'a> {
     fn add_copies(&mut self, shard: &mut Shard, is_rebalancing: bool) {
         // With no source to warm from, a node takes the traffic at once and loads from the store.
         if !shard.replicas.iter().any(|node| self.is_reachable(*node)) {
-            if let Some(position) = shard.warming.iter().position(|node| self.is_serving(*node)) {
-                shard.replicas.push(shard.warming.remove(position));
-            } else if let Some(node) = self.choose_node(shard, |_, _| true) {
+            let position = shard.warming.iter().position(|node| self.is_serving(*node));
+            let stand_in = position.map(|it| shard.warming.remove(it)).or_else(|| {
+                self.choose_node(shard, |_, _| true).inspect(|node| self.plan_copy(shard, *node))
+            });
+            if let Some(node) = stand_in {
+                let copy = CopyInput {
+                    coverage: Coverage::Partial,
+                    missing_share: 1.0,
+                    is_stand_in: true,
+                };
                 shard.replicas.push(node);
-                self.plan_copy(shard, node);
+                shard.copies.retain(|copy| copy.0 != node);
+                shard.copies.push((node, copy));
             }
         }
-        while is_rebalancing
-            && shard.planned.len() < shard.desired_count
-            && let Some(node) = self.choose_warming_node(shard, &shard.planned, |node, account| {
-                let nodes = shard.planned.iter().copied().chain([node]);
-                shard.planned.len() < shard.min_count
-                    || account.can_make_room_for(shard) && self.has_primary_room(shard, nodes)
-            })
-        {
+        while is_rebalancing && shard.planned.len() < shard.desired_count {
+            let node = match shard.planned.len() < shard.min_count {
+                true => self.choose_required_node(shard),
+                false => self.choose_warming_node(shard, &shard.planned, |node, account| {
+                    let nodes = shard.planned.iter().copied().chain([node]);
+                    account.can_make_room_for(shard) && self.has_primary_room(shard, nodes)
+                }),
+            };
+            let Some(node) = node else { break };
             self.start_warming(shard, node);
         }
         // A draining node that cannot be replaced still lets go of a shard that has another copy.
         if is_rebalancing
             && shard.warming.is_empty()
-            && shard.planned.iter().any(|node| self.is_reachable(*node))
+            && shard.replicas.iter().any(|node| !shard.planned.contains(node))
             && self
                 .choose_node(shard, |node, account| {
                     let nodes = shard.planned.iter().copied().chain([node]);
@@ -530,7 +606,7 @@ impl<'a> Planner<'a> {
                 })
                 .is_none()
         {
-            shard.replicas.retain(|node| shard.planned.contains(node));
+            self.remove_replicas(shard, |_| true);
         }
     }
 
@@ -542,6 +618,7 @@ impl<'a> Planner<'a> {
         // The copies that stay must not be left in one zone.
         let is_spare = move |node: &usize| {
             has_spare_copy
+                && self.can_remove_replica(shard, *node)
                 && (shard.planned.len() <= 2
                     || self.count_zone_peers(&shard.planned, *node) > 0
                     || shard
@@ -563,15 +640,15 @@ impl<'a> Planner<'a> {
     }
 
     /// Drops second copies from each node that is over its capacity, such as one that stands in for
-    /// an unreachable node: small shards first, and of those the coldest.
+    /// an unreachable node: those that lack rows first, then small shards, and of those the coldest.
     fn drop_excess_copies(&mut self, shards: &mut [Shard]) {
-        let mut candidates = Vec::new();
+        let (mut candidates, unloaded_bytes) = (Vec::new(), self.measure_unloaded_bytes(shards));
         for (index, shard) in shards.iter().enumerate() {
             for node in self.list_spare_nodes(shard) {
                 let account = &self.accounts[node];
-                if account.bytes > account.capacity * MAX_UTILIZATION {
+                if account.bytes - unloaded_bytes[node] > account.capacity * MAX_UTILIZATION {
                     candidates.push((
-                        account.is_large(shard),
+                        (!shard.is_behind(node), account.is_large(shard), shard.keeps_copies),
                         shard.load / shard.bytes,
                         index,
                         node,
@@ -582,11 +659,11 @@ impl<'a> Planner<'a> {
         candidates.sort_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
         for (_, _, index, node) in candidates {
             let (account, shard) = (&self.accounts[node], &mut shards[index]);
-            if account.bytes > account.capacity * KEEP_UTILIZATION
+            if account.bytes - unloaded_bytes[node] > account.capacity * KEEP_UTILIZATION
                 && shard.planned.len() > shard.min_count
             {
                 self.unplan_copy(shard, node);
-                shard.replicas.retain(|other| *other != node);
+                self.remove_replicas(shard, |other| other == node);
             }
         }
     }
@@ -620,12 +697,15 @@ impl<'a> Planner<'a> {
                     && shard.planned == shard.replicas
                     && (shard.replicas == [source] || shard.replicas == [source, target])
                     && source != target
+                    && self.is_best_copy(shard, source)
                     && self.has_primary_room(shard, [target].into_iter())
             });
             let get_rank = |shard: &&mut Shard| (shard.replicas.len(), get_benefit(shard) as u64);
             let Some(shard) = candidates.max_by_key(get_rank) else { return };
             shard.planned.clone().into_iter().for_each(|node| self.unplan_copy(shard, node));
-            shard.replicas.truncate(1);
+            if shard.replicas.pop_if(|node| *node == target).is_some() {
+                self.accounts[target].departing_bytes -= shard.bytes;
+            }
             self.start_warming(shard, target);
         }
     }
@@ -658,12 +738,13 @@ impl<'a> Planner<'a> {
 
     /// Moves shards from the nodes of highest cost to those of lowest, by their gain for each byte moved.
     fn move_shards(&mut self, shards: &mut [Shard]) {
+        let capacity: f64 = self.members.iter().map(|node| self.accounts[*node].capacity).sum();
+        let mut warming_bytes: f64 =
+            shards.iter().map(|it| it.warming.len() as f64 * it.bytes).sum();
         let mut movable_shards = vec![Vec::new(); self.nodes.len()];
-        for (index, shard) in shards
-            .iter()
-            .enumerate()
-            .filter(|(_, shard)| !(shard.is_moving() || shard.is_home() || shard.has_key_slices()))
-        {
+        for (index, shard) in shards.iter().enumerate().filter(|(_, shard)| {
+            !(shard.is_moving() || shard.keeps_copies || shard.is_home() || shard.has_key_slices())
+        }) {
             shard.planned.iter().for_each(|node| movable_shards[*node].push(index));
         }
         let (mut sources, mut targets) = (self.members.clone(), self.members.clone());
@@ -683,6 +764,7 @@ impl<'a> Planner<'a> {
                 continue;
             };
             if self.members.iter().all(|node| self.is_balanced(*node))
+                || warming_bytes >= MAX_WARMING_SHARE * capacity
                 || self.accounts[target].warming_count >= MAX_WARMING_SHARDS_PER_NODE
             {
                 return;
@@ -691,6 +773,7 @@ impl<'a> Planner<'a> {
                 let shard = &shards[*index];
                 let nodes = shard.planned.iter().copied().filter(|node| *node != source);
                 shard.warming.is_empty()
+                    && shard.planned.len() <= shard.desired_count
                     && !shard.is_on_node(target)
                     && self.compare_zones(shard, source, target).is_le()
                     && self.has_primary_room(shard, nodes.chain([target]))
@@ -707,6 +790,7 @@ impl<'a> Planner<'a> {
                 Some((index, _)) => {
                     self.unplan_copy(&mut shards[index], source);
                     self.start_warming(&mut shards[index], target);
+                    warming_bytes += shards[index].bytes;
                 }
                 None => sources.retain(|node| *node != source),
             }
@@ -723,7 +807,22 @@ impl<'a> Planner<'a> {
         for (shard_index, mut shard) in (0..).zip(shards) {
             let (preferred_primary, seed) = (shard.preferred_primary, shard.get_hash_seed());
             let rank_primary = |node| self.get_primary_rank(preferred_primary, seed, node);
-            shard.replicas.sort_by_key(|node| (self.nodes[*node].state, rank_primary(*node)));
+            let mut replicas = shard.replicas.clone();
+            replicas.sort_by_key(|&node| {
+                // A primary keeps its role until it is known to be deficient.
+                let is_inferior = match shard.listed_primary == Some(node) {
+                    true => shard.get_copy(node).coverage == Coverage::Deficient,
+                    false => !self.is_best_copy(&shard, node),
+                };
+                let is_reachable = self.is_reachable(node);
+                (
+                    !is_reachable,
+                    is_reachable && is_inferior,
+                    self.nodes[node].state,
+                    rank_primary(node),
+                )
+            });
+            shard.replicas = replicas;
             let departing_nodes =
                 shard.replicas.iter().filter(|node| !shard.planned.contains(node));
             departures.extend(
@@ -760,6 +859,9 @@ impl<'a> Planner<'a> {
     fn charge_copies(&mut self, shard: &Shard, sign: f64) {
         if let Some(primary) = self.find_primary(shard, shard.planned.iter().copied()) {
             self.accounts[primary].first_copy_bytes += sign * shard.bytes;
+        }
+        for &node in shard.replicas.iter().filter(|node| !shard.planned.contains(node)) {
+            self.accounts[node].departing_bytes += sign * shard.bytes;
         }
         for &node in &shard.planned {
             let load = self.get_copy_load(shard, &shard.planned, node);
@@ -867,6 +969,6 @@ impl Account {
     }
 
     fn has_room_for(&self, shard: &Shard) -> bool {
-        self.bytes + shard.bytes <= self.capacity * ROOM_UTILIZATION
+        self.bytes + self.departing_bytes + shard.bytes <= self.capacity * ROOM_UTILIZATION
     }
 }

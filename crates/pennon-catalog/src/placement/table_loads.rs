@@ -89,6 +89,11 @@ impl TableLoads {
         self.0.get(&table_id).map_or(0.0, |load| load.fetches_per_s)
     }
 
+    /// Whether the table's rate has risen, which [`Self::get_load`] may not show yet.
+    pub fn has_surge(&self, table_id: TableId) -> bool {
+        self.0.get(&table_id).is_some_and(|load| load.surge_duration_s > 0)
+    }
+
     pub fn iter_loads(&self) -> impl Iterator<Item = (TableId, f64)> {
         self.0.iter().map(|(table_id, load)| (*table_id, load.fetches_per_s))
     }

@@ -10,6 +10,7 @@ use super::{
 };
 
 mod shards;
+mod simulation;
 mod zones;
 
 const GIB: u64 = 1 << 30;
@@ -62,12 +63,17 @@ impl Model {
             weight: 1.0,
             fetches_per_s,
             ongoing_fetches_per_s: fetches_per_s,
+            current_fetches_per_s: 0.0,
+            has_uncertain_load: false,
+            recent_shards: Vec::new(),
+            copies: Default::default(),
         });
         let capacity_bytes = (total_bytes * capacity_ratio) as u64 / node_count;
         let build_node = |id| NodeInput {
             id: NodeId(id),
             state: NodeState::Serving,
             capacity_bytes,
+            free_bytes: 0,
             has_disk_tier: false,
             has_restarted: false,
             zone_number: id as usize,

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 /// commit or merge are often in flight.
 pub const COVERAGE_TOLERANCE_PERCENT: u8 = 5;
 
-/// The percentage of the bytes of a shard's head that a node has cached. `None` until the node has
-/// warmed the shard.
+/// The percentage of the bytes of a shard's head that a node has cached. Until the node has warmed the
+/// shard it is `None`, unless the node is a replica and has found a gap.
 pub type CoveredPercent = Option<u8>;
 
 /// By exception: it omits each table of which the node has all of its shards' rows.

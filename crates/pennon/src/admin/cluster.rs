@@ -58,11 +58,13 @@ pub async fn print_status(target: &Target) -> Result<()> {
             dropped_indices = client.list_dropped_indices().await.unwrap_or_default();
             if status.cache_nodes.iter().any(|node| node.zone.is_some()) {
                 let tables = client.list_tables(Vec::new()).await.ok();
-                placements = tables.map(|it| Vec::from_iter(it.into_iter().map(|it| it.placement)));
+                placements = tables
+                    .map(|it| Vec::from_iter(it.into_iter().map(|it| (it.info.id, it.placement))));
             }
         }
     }
-    let zone_losses = list_zone_losses(&status, placements.as_deref());
+    let usages = catalog.as_ref().map_or(&[][..], |it| &it.cache_nodes);
+    let zone_losses = list_zone_losses(&status, placements.as_deref(), usages);
     if target.json {
         let mut report = json!(status);
         for role in ["catalog_nodes", "cache_nodes"] {

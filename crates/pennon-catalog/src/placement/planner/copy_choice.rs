@@ -5,7 +5,8 @@ use std::cmp::Ordering;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    Account, MAX_WARMING_SHARDS_PER_NODE, MIN_FETCHES_PER_S, MIN_MOVE_GAIN, Planner, Shard,
+    Account, MAX_WARMING_SHARDS_PER_NODE, MIN_FETCHES_PER_S, MIN_MOVE_GAIN, Planner,
+    ROOM_UTILIZATION, Shard,
 };
 
 /// A new copy goes to a random one of the nodes whose cost is within about this share of the lowest.
@@ -65,6 +66,21 @@ impl Planner<'_> {
         })
     }
 
+    /// As [`Self::choose_warming_node`], for a copy that the shard needs although no node may have
+    /// room. It evicts other shards' first copies only if every node of those zones would.
+    pub(super) fn choose_required_node(&self, shard: &Shard) -> Option<usize> {
+        let count_peers = |node| self.count_zone_peers(&shard.planned, node);
+        let min_peer_count = self.iter_candidates(shard, &|_, _| true).map(count_peers).min()?;
+        let fits = |node, account: &Account| {
+            count_peers(node) == min_peer_count
+                && account.first_copy_bytes + shard.bytes <= account.capacity * ROOM_UTILIZATION
+        };
+        let has_fitting_node = self.iter_candidates(shard, &fits).next().is_some();
+        self.choose_warming_node(shard, &shard.planned, |node, account| {
+            !has_fitting_node || fits(node, account)
+        })
+    }
+
     fn iter_candidates(
         &self,
         shard: &Shard,
@@ -83,6 +99,7 @@ impl Planner<'_> {
         let has_zone_peer = |node: &usize| self.count_zone_peers(&shard.planned, *node) > 0;
         if !(shard.is_new_tail || !shard.is_moving() && shard.planned.iter().any(has_zone_peer))
             || !shard.planned.iter().all(|node| self.is_serving(*node))
+            || shard.planned.len() > shard.desired_count
         {
             return;
         }

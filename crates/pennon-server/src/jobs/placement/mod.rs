@@ -5,6 +5,7 @@
 //! is, and answers it itself if there is none.
 
 mod copying;
+mod coverage;
 mod extents;
 mod follower;
 mod heat;

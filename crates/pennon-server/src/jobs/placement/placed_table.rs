@@ -1,11 +1,13 @@
 //! This node's role in the shards of one table.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use pennon_core::{TableId, TablePlacement};
+use pennon_core::{RowId, TableId, TablePlacement};
+use pennon_proto::catalog::CoveredPercent;
 
 use super::{
     Placer, ShardIndexes,
+    coverage::{FragmentWatermark, measure_gaps},
     extents::{iter_shard_extents, list_retained_pages, remap_shards, remove_other_shards},
 };
 use crate::pages::{FragmentPages, select_admission};
@@ -16,6 +18,11 @@ pub(super) struct PlacedTable {
     pub placement: Arc<TablePlacement>,
     pub shards: ShardIndexes,
     pub warmed_shards: ShardIndexes,
+    /// The covered percentage of each warmed or served shard that lacks rows.
+    gaps: BTreeMap<u32, u8>,
+    /// `warmed_shards` at the last measurement.
+    measured_shards: ShardIndexes,
+    watermark: Option<FragmentWatermark>,
     second_copy_shards: ShardIndexes,
     /// Those of `shards` for which the node is a replica, and not in `warming_nodes`.
     served_shards: ShardIndexes,
@@ -34,11 +41,53 @@ impl PlacedTable {
     }
 
     /// The share of the table's bytes that is in this node's shards, as the planner estimates it.
+    /// Whatever has evicted pages of a second copy thus counts as the node's overhead.
     pub fn estimate_share(&self, placer: &Placer, table_id: TableId) -> f32 {
+        let gaps = self.gaps.iter().filter(|gap| self.second_copy_shards.contains(gap.0));
+        let missing_count: f32 = gaps.map(|gap| 1.0 - f32::from(*gap.1) / 100.0).sum();
+        let covered_share = 1.0 - missing_count / self.shards.len().max(1) as f32;
         let table = self.placement.is_sharded().then(|| placer.tables.get_table(table_id));
-        let Some(Some(table)) = table else { return 1.0 };
+        let Some(Some(table)) = table else { return covered_share };
         let (head, key_share) = (table.get_head(), table.get_page_ratios().get_key_share());
-        self.placement.estimate_share(&head, key_share, |it| self.shards.contains(&it)) as f32
+        let is_placed = |shard_index| self.shards.contains(&shard_index);
+        covered_share * self.placement.estimate_share(&head, key_share, is_placed) as f32
+    }
+
+    pub fn has_gaps(&self) -> bool {
+        !self.gaps.is_empty()
+    }
+
+    pub fn measure_coverage(&mut self, placer: &Placer, table_id: TableId) {
+        let Some(table) = placer.tables.get_table(table_id) else { return };
+        let shards = &self.warmed_shards | &self.served_shards;
+        // A table that has just been subscribed may have an empty head.
+        if self.measured_shards.is_empty() && !self.has_gaps() {
+            self.watermark = None;
+        }
+        let watermark = self.watermark.get_or_insert_with(|| FragmentWatermark::new(&table));
+        let end_id = watermark.advance_end_id(&table);
+        self.gaps = measure_gaps(&placer.pages, &table, &self.placement, &shards, end_id);
+        self.measured_shards.clone_from(&self.warmed_shards);
+    }
+
+    /// Each of the node's shards by its first row id, or none if all are complete.
+    pub fn list_coverage(
+        &mut self,
+        placer: &Placer,
+        table_id: TableId,
+    ) -> Vec<(RowId, CoveredPercent)> {
+        if self.measured_shards != self.warmed_shards {
+            self.measure_coverage(placer, table_id);
+        }
+        if self.measured_shards == self.shards && !self.has_gaps() {
+            return Vec::new();
+        }
+        let describe_shard = |shard_index: &u32| {
+            let complete_percent = self.measured_shards.contains(shard_index).then_some(100);
+            let percent = self.gaps.get(shard_index).copied().or(complete_percent);
+            Some((self.placement.get_first_row_id(*shard_index)?, percent))
+        };
+        self.shards.iter().filter_map(describe_shard).collect()
     }
 
     /// Frees the pages of the shards that have left, and changes the eviction class of those whose
@@ -53,6 +102,7 @@ impl PlacedTable {
         let (own_id, old_placement) =
             (placer.cluster.info.id, std::mem::replace(&mut self.placement, placement.clone()));
         if old_placement.split_row_ids != placement.split_row_ids {
+            (self.gaps, self.measured_shards) = Default::default();
             for set in [
                 &mut self.shards,
                 &mut self.warmed_shards,
@@ -76,6 +126,9 @@ impl PlacedTable {
         // A warming task inserts pages with the class that they had when its pass began.
         let is_classifying = self.has_stale_classes && self.warmed_shards == self.shards;
         self.warmed_shards.retain(|shard| !rewarmed_shards.contains(shard));
+        self.measured_shards.retain(|shard| self.warmed_shards.contains(shard));
+        self.gaps
+            .retain(|shard, _| self.shards.contains(shard) && !rewarmed_shards.contains(shard));
         if lost_shards.is_empty() && !is_classifying {
             return;
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pennon_cache::ExtentKey;
 use pennon_core::{ClusterMetadata, NodeId, Result, TableHistory, TableId, TableState, Version};
 
-use super::{Placer, copying::MAX_REPAIR_UTILIZATION};
+use super::{Placer, copying::MAX_REPAIR_UTILIZATION, coverage::compute_percent};
 use crate::{
     jobs::compaction::find_next_merge_time_ms,
     pages::{CopyOptions, ExtentCopy, MIN_CACHED_RUN_ROW_COUNT, RowSource, select_admission},
@@ -18,6 +18,7 @@ pub(super) struct SmallTable {
     pub extent_keys: Box<[ExtentKey]>,
     /// The size of the files whose pages are cached.
     pub cached_bytes: u32,
+    pub covered_percent: u8,
     pub is_second_copy: bool,
     /// The catalog time at which this node must open the table, or `u64::MAX`.
     pub opening_time_ms: u64,
@@ -35,13 +36,15 @@ impl SmallTable {
         let is_primary = placement.is_some_and(|it| it.get_primary() == Some(own_id));
         let extents = source.map_or(Vec::new(), |source| list_extents(source, head));
         let cached_extents = extents.iter().filter(|it| placer.pages.cache.contains(it.0));
+        let cached_bytes: u64 = cached_extents.map(|it| it.1).sum();
         let mut extent_keys = Box::from_iter(extents.iter().map(|extent| extent.0));
         extent_keys.sort_unstable();
         let merge_time_ms = is_primary.then(|| find_next_merge_time_ms(head)).flatten();
         Self {
             version: head.version,
             extent_keys,
-            cached_bytes: cached_extents.map(|it| it.1).sum::<u64>().try_into().unwrap_or(u32::MAX),
+            cached_bytes: cached_bytes.try_into().unwrap_or(u32::MAX),
+            covered_percent: compute_percent(cached_bytes, extents.iter().map(|it| it.1).sum()),
             is_second_copy: placement.is_some_and(|it| it.is_second_copy(0, own_id)),
             opening_time_ms: merge_time_ms.unwrap_or(u64::MAX),
         }
@@ -94,10 +97,12 @@ pub(super) async fn check_tables(
             continue;
         };
         let admission = select_admission(placement.is_second_copy(0, cluster.info.id));
+        let is_warming =
+            cold_ids.contains(&table_id) || placement.warming_nodes.contains(&(0, cluster.info.id));
         let peer_ids = (placement.get_replicas(0).iter())
             .filter(|id| **id != cluster.info.id && !metadata.unreachable_nodes.contains(*id));
         for (key, estimated_bytes) in list_extents(source, head) {
-            if !cache.contains(key) && (has_room || cold_ids.contains(&table_id)) {
+            if !cache.contains(key) && (has_room || is_warming) {
                 for node_id in peer_ids.clone() {
                     let extent = (table_id, ExtentCopy { key, estimated_bytes, admission });
                     missing_extents.entry(*node_id).or_default().push(extent);

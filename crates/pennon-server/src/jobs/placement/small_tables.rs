@@ -13,7 +13,8 @@ use std::{
 };
 
 use pennon_cache::ExtentKey;
-use pennon_core::{Result, TableId, Version};
+use pennon_core::{Result, RowId, TableId, Version};
+use pennon_proto::catalog::CoveredPercent;
 use tokio::task::JoinSet;
 
 use super::{
@@ -36,6 +37,8 @@ pub(super) struct SmallTables {
     tables: BTreeMap<TableId, SmallTable>,
     /// The placed tables that have not.
     cold_ids: BTreeSet<TableId>,
+    /// The covered percentage of each of `tables` that lacks rows.
+    pub gaps: BTreeMap<TableId, u8>,
     queued_ids: BTreeSet<TableId>,
     /// They are queued after the next period, by when the primary has built the pages of a merge.
     delayed_ids: BTreeSet<TableId>,
@@ -56,6 +59,7 @@ impl SmallTables {
             placer,
             tables: BTreeMap::new(),
             cold_ids: BTreeSet::new(),
+            gaps: BTreeMap::new(),
             queued_ids: BTreeSet::new(),
             delayed_ids: BTreeSet::new(),
             checks: JoinSet::new(),
@@ -84,6 +88,20 @@ impl SmallTables {
         self.tables.get(&table_id).map(|table| table.cached_bytes.into())
     }
 
+    /// The tables that are not known to be complete.
+    pub fn iter_coverage(&self) -> impl Iterator<Item = (TableId, RowId, CoveredPercent)> {
+        let gaps =
+            self.gaps.iter().map(|(table_id, percent)| (*table_id, RowId(0), Some(*percent)));
+        gaps.chain(self.cold_ids.iter().map(|table_id| (*table_id, RowId(0), None)))
+    }
+
+    pub fn record_coverage(&mut self, table_id: TableId, covered_percent: u8) {
+        match covered_percent {
+            100.. => self.gaps.remove(&table_id),
+            _ => self.gaps.insert(table_id, covered_percent),
+        };
+    }
+
     pub fn has_cold_table_below(&self, end_id: TableId) -> bool {
         self.cold_ids.first().is_some_and(|table_id| *table_id < end_id)
     }
@@ -100,6 +118,7 @@ impl SmallTables {
     pub fn remove_table(&mut self, table_id: TableId, frees_pages: bool) {
         self.cold_ids.remove(&table_id);
         self.warmed_ids.remove(&table_id);
+        self.gaps.remove(&table_id);
         let Some(table) = self.tables.remove(&table_id) else { return };
         self.placer.tables.closed_tables.remove_table(table_id);
         self.cached_bytes -= u64::from(table.cached_bytes);
@@ -123,6 +142,7 @@ impl SmallTables {
 
     fn insert_table(&mut self, table_id: TableId, table: SmallTable, mut keys: Vec<ExtentKey>) {
         self.cold_ids.remove(&table_id);
+        self.record_coverage(table_id, table.covered_percent);
         let previous_table = self.tables.remove(&table_id);
         if previous_table.as_ref().is_none_or(|it| it.is_second_copy != table.is_second_copy) {
             let (cache, admission) =

@@ -6,16 +6,21 @@ use std::{
 };
 
 use foldhash::HashMap;
-use pennon_core::{ClusterMetadata, NodeId, RowId, TableId, Version};
-use pennon_proto::catalog::{LoadReport, TableLoad};
+use pennon_core::{ClusterMetadata, NodeId, RowId, TableId, TablePlacement, Version};
+use pennon_proto::catalog::{CoverageReport, LoadReport, TableLoad};
 
-use super::{extents::list_retained_pages, follower::NodeTables, placed_table::PlacedTable};
+use super::{
+    coverage::measure_gaps, extents::list_retained_pages, follower::NodeTables,
+    placed_table::PlacedTable,
+};
 use crate::{pages::FragmentPages, tables::Table};
 
 /// A table that need not stay open is unsubscribed after this long without use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node keeps no more than one idle small table open for each this much of its memory.
 const MEMORY_BYTES_PER_IDLE_TABLE: u64 = 128 << 10;
+/// The coverage of a complete table is measured in one of this many rounds, and that of any other in each.
+const COVERAGE_ROUND_COUNT: u64 = 4;
 
 /// What the previous measurement saw of an open table.
 struct TableUsage {
@@ -32,13 +37,21 @@ pub(super) struct UsageMeter {
     listed_small_bytes: u64,
     fetch_samples: Vec<(TableId, Vec<RowId>)>,
     measured_at: Instant,
+    round_number: u64,
 }
 
 impl UsageMeter {
     pub fn new() -> Self {
         let (usages, table_loads, fetch_samples) = Default::default();
         let measured_at = Instant::now();
-        Self { usages, table_loads, listed_small_bytes: 0, fetch_samples, measured_at }
+        Self {
+            usages,
+            table_loads,
+            listed_small_bytes: 0,
+            fetch_samples,
+            measured_at,
+            round_number: 0,
+        }
     }
 
     /// Computes each table's load, and closes the tables that need not stay open.
@@ -50,6 +63,7 @@ impl UsageMeter {
         self.table_loads.clear();
         self.fetch_samples.clear();
         self.listed_small_bytes = 0;
+        self.round_number += 1;
         let fetch_counter = metrics::counter!("pennon_fetches_total");
         let mut idle_small_tables = Vec::new();
         for table in placer.tables.list_open_tables() {
@@ -71,6 +85,7 @@ impl UsageMeter {
             if !usage.is_small && tables.small_tables.contains(table_id) {
                 tables.keep_table_open(table_id);
             }
+            self.measure_coverage(tables, &table);
             let placed_table = tables.placed_tables.get(&table_id);
             if placed_table.is_some_and(|it| it.placement.is_sharded()) {
                 let row_ids = table.list_fetch_samples(total_count - fetch_count..total_count);
@@ -116,6 +131,22 @@ impl UsageMeter {
         self.close_small_tables(tables, idle_small_tables).await;
     }
 
+    /// A closed table is measured by its checks.
+    fn measure_coverage(&self, tables: &mut NodeTables, table: &Table) {
+        let (placer, table_id) = (&tables.placer, table.get_id());
+        if let Some(placed_table) = tables.placed_tables.get_mut(&table_id) {
+            let round_number = self.round_number.wrapping_add(table_id.0);
+            if placed_table.has_gaps() || round_number.is_multiple_of(COVERAGE_ROUND_COUNT) {
+                placed_table.measure_coverage(placer, table_id);
+            }
+        } else if tables.small_tables.gaps.contains_key(&table_id) {
+            let (placement, end_id) =
+                (TablePlacement::default(), table.get_head().next_fragment_id);
+            let gaps = measure_gaps(&placer.pages, table, &placement, &[0].into(), end_id);
+            tables.small_tables.record_coverage(table_id, gaps.get(&0).copied().unwrap_or(100));
+        }
+    }
+
     /// Closes those that have reached the timeout, and the least recently used beyond the limit.
     async fn close_small_tables(
         &mut self,
@@ -148,6 +179,12 @@ impl UsageMeter {
     pub fn report_load(&mut self, tables: &mut NodeTables, metadata: &ClusterMetadata) {
         let (placer, small_tables) = (&tables.placer, &mut tables.small_tables);
         let own_id = placer.cluster.info.id;
+        let mut coverage = Vec::from_iter(small_tables.iter_coverage());
+        for (&table_id, placed_table) in &mut tables.placed_tables {
+            let shards = placed_table.list_coverage(placer, table_id).into_iter();
+            coverage
+                .extend(shards.map(|(first_row_id, percent)| (table_id, first_row_id, percent)));
+        }
         for load in &mut self.table_loads {
             load.placed_share = match tables.placed_tables.get(&load.table_id) {
                 Some(placed_table) => placed_table.estimate_share(placer, load.table_id),
@@ -188,7 +225,7 @@ impl UsageMeter {
             fetch_samples: self.fetch_samples.clone(),
             is_cut_off_from_store: *placer.is_cut_off_from_store.lock(),
             unlisted_bytes: small_tables.cached_bytes.saturating_sub(self.listed_small_bytes),
-            coverage: None,
+            coverage: Some(CoverageReport::new(metadata.placement_epoch, coverage)),
         });
     }
 }
