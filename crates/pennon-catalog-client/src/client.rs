@@ -745,6 +745,11 @@ impl CatalogClient {
         }
     }
 
+    /// For how long this client has been looking for a leader, because none answers its heartbeats.
+    pub fn measure_outage(&self) -> Option<Duration> {
+        self.shared.sessions.measure_outage()
+    }
+
     /// Overrides the restart rule on the catalog node at `address`. `trusts_disks` asserts that no
     /// voter's disk was rolled back.
     pub async fn force_admission(&self, address: &str, trusts_disks: bool) -> Result<()> {

@@ -182,6 +182,15 @@ impl SessionManager {
         }
     }
 
+    /// For how long a heartbeat has been later than `SUSPICION_DELAY`, with or without a session.
+    pub fn measure_outage(&self) -> Option<Duration> {
+        let answered_at = match &*self.state.borrow() {
+            SessionState::Open(session) => *session.answered_at.lock(),
+            SessionState::Closed { since, .. } => *since,
+        };
+        answered_at.elapsed().checked_sub(HEARTBEAT_INTERVAL + SUSPICION_DELAY)
+    }
+
     /// Rides out an outage of up to `max_outage`, and fails promptly during a longer one.
     pub async fn wait_for_session(&self, max_outage: Duration) -> Result<Arc<Session>> {
         let mut receiver = self.state.subscribe();

@@ -18,7 +18,9 @@ use futures::{
 };
 use pennon_core::{NodeId, Result, TransactionId};
 use pennon_proto::service::{CacheNodeStatus, method};
-use pennon_transport::{Channel, Connector, Credential, Health, HealthMonitor, PendingReply};
+use pennon_transport::{
+    Channel, Connector, Credential, Health, HealthMonitor, PendingReply, decode_message,
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -30,6 +32,8 @@ use crate::{
 };
 
 const MAX_PING_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Longer than the interval of a node's heartbeats.
+const MIN_CATALOG_OUTAGE: Duration = Duration::from_millis(200);
 /// Low enough that opening thousands of connections does not delay the node's requests.
 const CONNECT_CONCURRENCY: usize = 8;
 /// Between two connections to a node that has returned. All clients see its return at once.
@@ -127,6 +131,21 @@ impl Node {
 
     pub fn is_healthy(&self) -> bool {
         self.get_health() < Health::Down
+    }
+
+    /// Whether this node has lost the catalog's leader and `other` has not, by pings of up to `max_age`.
+    /// In an election, all nodes lose it within `MIN_CATALOG_OUTAGE` of each other.
+    pub fn is_isolated(&self, other: &Self, max_age: Duration, max_ping_latency: Duration) -> bool {
+        let get_reply =
+            |node: &Self| node.monitor.get_last_ping_reply().filter(|it| it.0.elapsed() <= max_age);
+        let Some((answered_at, body)) = get_reply(self).filter(|it| !it.1.is_empty()) else {
+            return false;
+        };
+        other.monitor.start_probe(max_ping_latency);
+        let outage = Duration::from_millis(decode_message(&body).unwrap_or_default());
+        get_reply(other).is_some_and(|(other_answered_at, body)| {
+            body.is_empty() && outage >= MIN_CATALOG_OUTAGE + (answered_at - other_answered_at)
+        })
     }
 
     pub fn is_responsive(&self) -> bool {

@@ -281,6 +281,10 @@ impl<'a> Request<'a> {
         self.hedging.unwrap_or(&self.router.retry_state.latest_hedging).get_base_delay()
     }
 
+    fn get_max_ping_latency(&self) -> Duration {
+        self.get_base_delay().mul_f64(PING_LATENCY_SHARE)
+    }
+
     fn get_first_check_delay(&self) -> Duration {
         match self.traffic {
             Traffic::Write => self.router.retry_state.get_write_check_delay(),
@@ -313,7 +317,13 @@ impl<'a> Request<'a> {
                     && self.is_healthy_replica(next_node)
                     && next_node.get_health() < Health::Stalled
             }
-            (Health::Responsive | Health::Slow, _) => false,
+            // A node that is cut off from the catalog would hold the write for its `barrier_timeout`.
+            (Health::Responsive | Health::Slow, Traffic::Write) => node.is_isolated(
+                next_node,
+                self.get_first_check_delay(),
+                self.get_max_ping_latency(),
+            ),
+            (Health::Responsive | Health::Slow, Traffic::Read) => false,
         }
     }
 
@@ -392,7 +402,7 @@ impl<'a> Request<'a> {
     fn check_attempts(&self, attempts: &mut Attempts, elapsed: Duration) {
         attempts.tried_node_ids =
             attempts.pending.iter().map(|attempt| attempt.call.node.id).collect();
-        let max_ping_latency = self.get_base_delay().mul_f64(PING_LATENCY_SHARE);
+        let max_ping_latency = self.get_max_ping_latency();
         attempts.pending.iter().for_each(|attempt| attempt.call.start_probe(max_ping_latency));
         let Some(node) = self.select_next_node(attempts) else { return };
         let has_room = attempts.pending.len() < MAX_CONCURRENT_ATTEMPT_COUNT;

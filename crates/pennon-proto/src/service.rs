@@ -26,7 +26,8 @@ pub mod method {
     pub const GET_ROUTING_MAP: u8 = 4;
     /// [`super::PrefetchRequest`] to [`super::PrefetchReport`].
     pub const PREFETCH: u8 = 5;
-    /// An empty body to an empty body.
+    /// An empty body to an empty body. A node whose heartbeats no catalog leader answers instead
+    /// replies with the duration of that outage, as a `u64` of milliseconds.
     pub const PING: u8 = 6;
     /// [`crate::admin::AdminRequest`] to the reply that its variant names.
     pub const ADMINISTER: u8 = 7;

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use pennon_core::ErrorKind;
 use tokio::{
@@ -63,6 +64,7 @@ pub struct HealthMonitor {
     /// The start of the ping that found the node stalled, or the time of a failed connection.
     silent_since: Mutex<Option<Instant>>,
     penalty_end: Mutex<Instant>,
+    last_ping_reply: Mutex<Option<(Instant, Bytes)>>,
     channel: Channel,
     call_channels: Vec<Channel>,
     ping_method: u8,
@@ -87,6 +89,7 @@ impl HealthMonitor {
             changed: Notify::new(),
             silent_since: Mutex::default(),
             penalty_end: Mutex::new(Instant::now()),
+            last_ping_reply: Mutex::default(),
             channel,
             call_channels,
             ping_method,
@@ -114,6 +117,11 @@ impl HealthMonitor {
     /// Zero unless the node is stalled or down.
     pub fn measure_silence(&self) -> Duration {
         self.silent_since.lock().map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
+    /// The arrival time and the body of the last reply to a ping.
+    pub fn get_last_ping_reply(&self) -> Option<(Instant, Bytes)> {
+        self.last_ping_reply.lock().clone()
     }
 
     pub async fn wait_until(&self, condition: impl Fn(Health) -> bool) {
@@ -192,6 +200,10 @@ impl HealthMonitor {
                 (call.await, sent_at.elapsed())
             }
         };
+        if let Ok(body) = &reply {
+            // It may be a slice of a much larger read buffer.
+            *self.last_ping_reply.lock() = Some((Instant::now(), Bytes::copy_from_slice(body)));
+        }
         let is_alive = reply.err().is_none_or(|error| match error.kind {
             // The ping is queued behind other requests. Failing over would add to the overload.
             ErrorKind::OutcomeUnknown => self.has_answered.load(Relaxed),
@@ -250,7 +262,6 @@ async fn run_probe(monitor: Weak<HealthMonitor>) {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use futures::{FutureExt, future::BoxFuture};
     use pennon_core::Result;
     use tokio_util::sync::CancellationToken;

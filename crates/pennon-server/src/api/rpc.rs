@@ -489,7 +489,10 @@ impl RpcHandler {
             method::ADMINISTER if let Some(principal) = &client.principal => {
                 admin::answer_request(&services, principal, decode_request(&body)?).await
             }
-            method::PING => Ok(Body::default()),
+            method::PING => match services.cluster.catalog.measure_outage() {
+                Some(duration) => encode_message(&(duration.as_millis() as u64)),
+                None => Ok(Body::default()),
+            },
             _ if client.principal.is_none() => handle_peer_method(&services, method, body).await,
             _ => Err(error!(Unsupported, "method {method} is not served to clients")),
         }

@@ -245,7 +245,15 @@ impl<'a> Forwarder<'a> {
             let caller = transaction.get_caller();
             let body = encode_message(&(request, caller.get_key_hash(), caller.get_table_name()))?;
             let reply = cluster.peers.call(primary, method::FORWARD_WRITE, body, FORWARD_TIMEOUT);
-            decode_message(&reply.in_stage(Stage::Peer).await?).map_err(|cause| {
+            // A primary that has lost the catalog would hold the write for its `barrier_timeout`.
+            let reply = tokio::select! {
+                biased;
+                reply = reply.in_stage(Stage::Peer) => reply,
+                cause = cluster.peers.wait_until_unreachable(primary) => {
+                    Err(error!(OutcomeUnknown, "the primary has not answered: {cause}"))
+                }
+            };
+            decode_message(&reply?).map_err(|cause| {
                 error!(OutcomeUnknown, "cannot decode the primary's reply: {cause}")
             })
         };
