@@ -134,21 +134,19 @@ impl<'a> Write<'a> {
             .with_reserved_message(message_bytes);
         run_step!(memory, async {
             memory.require_commit(key_size.estimate_commit_bytes(0))?;
-            let claim = match &mut rows {
-                RowSelector::Keys(keys) => {
-                    let key_field = get_key_field(&schemas, "a delete by key")?;
-                    // The step may run again, and must not convert the keys twice.
-                    if let Some(key_schema) = key_schema.take() {
-                        *keys = convert_typed_keys(keys, &key_schema, key_field)?;
-                    }
-                    check_keys(keys, key_field)?;
-                    let stored_keys = schemas.lance.normalize_keys(keys)?;
-                    *keys = remove_repeated_keys(stored_keys.as_ref().unwrap_or(keys));
-                    self.lock_keys(keys, &[]).await?
+            if let RowSelector::Keys(keys) = &mut rows {
+                let key_field = get_key_field(&schemas, "a delete by key")?;
+                // The step may run again, and must not convert the keys twice.
+                if let Some(key_schema) = key_schema.take() {
+                    *keys = convert_typed_keys(keys, &key_schema, key_field)?;
                 }
-                RowSelector::RowIds(ids) => self.lock_keys(&KeyList::default(), ids).await?,
-            };
-            self.commit_rows(claim, &schemas, Effect::Delete, &[], &rows, &mut memory).await
+                check_keys(keys, key_field)?;
+                let stored_keys = schemas.lance.normalize_keys(keys)?;
+                *keys = remove_repeated_keys(stored_keys.as_ref().unwrap_or(keys));
+            }
+            let (claim, intent) = self.lock_deleted_rows(&schemas, &rows, &mut memory).await?;
+            let rows = (&rows, intent);
+            self.commit_rows(claim, &schemas, Effect::Delete, &[], rows, &mut memory).await
         })
     }
 
@@ -223,6 +221,37 @@ impl<'a> Write<'a> {
         .await
     }
 
+    /// Locks the keys of `rows`, by which all other writes lock them, or their row ids if the table has
+    /// no primary key. Also returns the intent that has found the keys, unless it had to wait for them.
+    pub async fn lock_deleted_rows(
+        &self,
+        schemas: &Schemas,
+        rows: &RowSelector,
+        memory: &mut WorkingMemory,
+    ) -> Result<(KeyClaim, Option<WriteIntent>)> {
+        let no_keys = &KeyList::default();
+        match rows {
+            RowSelector::Keys(keys) => Ok((self.lock_keys(keys, &[]).await?, None)),
+            RowSelector::RowIds(row_ids) if schemas.definition.primary_key.is_none() => {
+                Ok((self.lock_keys(no_keys, row_ids).await?, None))
+            }
+            RowSelector::RowIds(row_ids) => {
+                // The lookups of a bulk delete may take longer than its caller's timeout.
+                self.transaction.start_attempt()?;
+                let resolve = self.resolve_confirmed_intent(schemas, Effect::Delete, rows, memory);
+                let intent = Box::pin(resolve).await?;
+                let mut claim = self.claim_keys(&intent.written_keys, &[], KeyAccess::Exclusive);
+                if claim.try_lock().is_none() && self.check_held_conflicts(no_keys, row_ids).is_ok()
+                {
+                    return Ok((claim, Some(intent)));
+                }
+                drop(intent);
+                self.transaction.suspend_attempt();
+                Ok((self.lock_claim(claim, no_keys, row_ids, || None).await?, None))
+            }
+        }
+    }
+
     /// After a conflict, the write's retry gets the result of `describe_rows`.
     pub async fn lock_claim(
         &self,
@@ -280,12 +309,13 @@ impl<'a> Write<'a> {
         schemas: &Schemas,
         effect: Effect,
         fragments: &[NewFragment],
-        rows: &RowSelector,
+        (rows, mut intent): (&RowSelector, Option<WriteIntent>),
         memory: &mut WorkingMemory,
     ) -> Result<CommitResult> {
         let (base_version, mut attempt_count) = (self.options.base_version, 0);
         loop {
             attempt_count += 1;
+            let rows = (rows, intent.take());
             match self.submit_rows(schemas, effect, fragments, rows, base_version, memory).await {
                 Err(error) if is_lost_race(&error) => {
                     // A delete has no files, which another schema could invalidate.
@@ -293,14 +323,6 @@ impl<'a> Write<'a> {
                     if !self.may_retry(file_schemas, attempt_count).await? {
                         self.reserve_for_retry(claim, &error, None);
                         return Err(error);
-                    }
-                    // A claim on row ids excludes no write by key, so this one joins their queues.
-                    if let (RowSelector::RowIds(row_ids), 1) = (rows, attempt_count) {
-                        let keys = Box::pin(self.resolve_intent(schemas, effect, rows, memory))
-                            .await?
-                            .written_keys;
-                        drop(claim);
-                        claim = Box::pin(self.lock_keys(&keys, row_ids)).await?;
                     }
                     self.lock_keys_on_primary(&mut claim).await?;
                 }
@@ -326,23 +348,20 @@ impl<'a> Write<'a> {
             && !schemas.is_some_and(|schemas| self.has_schema_changed(schemas)))
     }
 
-    /// Makes one attempt. Without `base_version`, its base is this node's head.
+    /// Makes one attempt, with `intent` if `rows` have just been resolved. Without `base_version`, its
+    /// base is the version at which they were.
     pub async fn submit_rows(
         &self,
         schemas: &Schemas,
         effect: Effect,
         fragments: &[NewFragment],
-        rows: &RowSelector,
+        (rows, intent): (&RowSelector, Option<WriteIntent>),
         base_version: Option<Version>,
         memory: &mut WorkingMemory,
     ) -> Result<CommitResult> {
-        let mut write = match self.resolve_intent(schemas, effect, rows, memory).await {
-            // This node may lag behind the catalog, so a failure counts only after a barrier.
-            Err(error) if !error.kind.is_transient() => {
-                self.pass_read_barrier().await?;
-                self.resolve_intent(schemas, effect, rows, memory).await?
-            }
-            write => write?,
+        let mut write = match intent {
+            Some(intent) => intent,
+            None => self.resolve_confirmed_intent(schemas, effect, rows, memory).await?,
         };
         let state = self.writer.get_table_state(self.options.table_id);
         let _gate_guard = match state.commit_gate.try_read() {
@@ -360,6 +379,23 @@ impl<'a> Write<'a> {
         };
         let request = self.build_request(write, schemas, fragments.to_vec(), base_version);
         self.writer.submit_admitted_commit(&self.table, request, Some(self.transaction)).await
+    }
+
+    /// This node may lag behind the catalog, so a failure counts only after a barrier.
+    async fn resolve_confirmed_intent(
+        &self,
+        schemas: &Schemas,
+        effect: Effect,
+        rows: &RowSelector,
+        memory: &mut WorkingMemory,
+    ) -> Result<WriteIntent> {
+        match self.resolve_intent(schemas, effect, rows, memory).await {
+            Err(error) if !error.kind.is_transient() => {
+                self.pass_read_barrier().await?;
+                self.resolve_intent(schemas, effect, rows, memory).await
+            }
+            write => write,
+        }
     }
 
     /// Completes the result of [`Self::resolve_intent`].

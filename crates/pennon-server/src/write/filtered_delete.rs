@@ -57,27 +57,34 @@ impl Write<'_> {
             let key_size =
                 KeyListSize { key_count, encoded_bytes: ESTIMATED_KEY_BYTES * key_count };
             let mut memory = self.writer.create_memory(key_size.estimate_commit_bytes(key_count));
-            self.transaction.start_attempt()?;
-            let submission = run_step!(
-                memory,
-                self.submit_rows(&schemas, Effect::Delete, &[], &rows, Some(version), &mut memory)
-            );
+            let submission = run_step!(memory, async {
+                let mut intent = None;
+                if claim.is_none() {
+                    let lock = self.lock_deleted_rows(&schemas, &rows, &mut memory).await?;
+                    (claim, intent) = (Some(lock.0), lock.1);
+                }
+                let rows = (&rows, intent);
+                self.submit_rows(&schemas, Effect::Delete, &[], rows, Some(version), &mut memory)
+                    .await
+            });
             match submission {
                 Err(error) if is_lost_race(&error) => {
                     if !self.may_retry(None, attempt_count).await? {
+                        claim.into_iter().for_each(|it| self.reserve_for_retry(it, &error, None));
                         return Err(error);
                     }
                 }
                 result => return result.map(|result| Some((result, key_count))),
             }
-            // Rows that are edited all the time would win every attempt.
-            let write = run_step!(
-                memory,
-                self.resolve_intent(&schemas, Effect::Delete, &rows, &mut memory)
-            )?;
-            drop(claim.take());
-            let claim = claim.insert(self.lock_keys(&write.written_keys, &[]).await?);
-            self.lock_keys_on_primary(claim).await?;
+            // The first claim covers the first matches. A later one also covers rows that matched since.
+            if attempt_count > 1 || claim.is_none() {
+                drop(claim.take());
+                let lock = run_step!(memory, self.lock_deleted_rows(&schemas, &rows, &mut memory));
+                claim = Some(lock?.0);
+            }
+            if let Some(claim) = &mut claim {
+                self.lock_keys_on_primary(claim).await?;
+            }
         }
     }
 }

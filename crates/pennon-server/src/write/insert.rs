@@ -101,8 +101,8 @@ impl Write<'_> {
         let (staged, mut memory) =
             stager.stage_input(input, effect == Effect::Replace).boxed().await?;
         let claim = self.lock_keys(&staged.keys, &[]).await?;
-        let rows = RowSelector::Keys(staged.keys);
-        self.commit_rows(claim, schemas, effect, &staged.fragments, &rows, &mut memory).await
+        let rows = (&RowSelector::Keys(staged.keys), None);
+        self.commit_rows(claim, schemas, effect, &staged.fragments, rows, &mut memory).await
     }
 
     /// `None` if the write should join the queued edits of its keys. An exclusive lock would make it
@@ -135,8 +135,8 @@ impl Write<'_> {
             }
         };
         memory.require_commit(staged.key_size.estimate_commit_bytes(0))?;
-        let rows = RowSelector::Keys(staged.keys);
-        (self.commit_rows(claim, stager.schemas, effect, &staged.fragments, &rows, memory).await)
+        let rows = (&RowSelector::Keys(staged.keys), None);
+        (self.commit_rows(claim, stager.schemas, effect, &staged.fragments, rows, memory).await)
             .map(Some)
     }
 

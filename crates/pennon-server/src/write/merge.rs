@@ -238,8 +238,8 @@ impl Write<'_> {
         merged.iter().flatten().for_each(|segment| keys.append_keys(&segment.absent_keys));
         let read_versions = merged.iter().flatten().map(|segment| segment.read_version);
         let base_version = read_versions.chain(self.options.base_version).min();
-        let rows = RowSelector::Keys(keys);
-        self.submit_rows(stager.schemas, Effect::Replace, &fragments, &rows, base_version, memory)
+        let rows = (&RowSelector::Keys(keys), None);
+        self.submit_rows(stager.schemas, Effect::Replace, &fragments, rows, base_version, memory)
             .await
     }
 
