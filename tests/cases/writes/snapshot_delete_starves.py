@@ -31,7 +31,7 @@ def count_conflicts(cluster, name, delete_rows):
     def delete_row():
         snapshot = table.snapshot()
         row_ids = snapshot.get([7], with_row_id=True)["_rowid"]
-        time.sleep(0.07)
+        time.sleep(0.04)
         return snapshot.delete(keys=[7]) if IS_CONTROL else delete_rows(snapshot, row_ids)
 
     with ThreadPoolExecutor(THREAD_COUNT) as executor:
