@@ -70,3 +70,4 @@ Those ignore the release of a claim that still waits, so the release is sent aga
 - Fetches on two nodes can each hold large reply memory while their shard requests wait for that pool on the other. That needs both pools to be full, and no disagreement. It ends after 1 s, when each node loads the rows itself.
 - A write that waits for keys keeps memory that their holder may need, also across nodes. The holder waits 2 s for it, and then releases its keys and starts again. A filtered delete waits 10 s, and then fails with `Overloaded`.
 - A load of rows reads cached byte pages in place of the store. If those are evicted between its check and its read, it loads them as any reader does, while it holds `Load` memory. A cycle needs that race to fill the pools of two nodes, and ends after 10 s.
+- Not a cycle: the first attempt of a streamed write on another node takes no lock on the primary. A writer that keeps winning such attempts can make the holder of that lock lose all 32 of its own. `placement_changes_stall_requests` showed one such `Conflict`, in a cluster with one node of 2dfe3a81; which node returned it was not recorded.

@@ -22,13 +22,14 @@ from support.placement_changes import (
 )
 
 DURATION_S, LOAD_DURATION_S = int(os.environ.get("DURATION_S", 60)), 4
-UPDATED_KEY_COUNT, TRANSIENT_STATUSES = 1000, (429, 503, 504)
+# A write that has lost all its attempts gets 409.
+UPDATED_KEY_COUNT, RETRYABLE_STATUSES = 1000, (409, 429, 503, 504)
 
 
 def post_rows(node, route, body, **query):
-    """Returns None after a transient error."""
+    """Returns None after a retryable error."""
     response = cluster.post(f"/v1/table/t/{route}", body, url=node["url"], timeout=300, **query)
-    assert response.ok or response.status_code in TRANSIENT_STATUSES, response.text
+    assert response.ok or response.status_code in RETRYABLE_STATUSES, response.text
     return response if response.ok else None
 
 
