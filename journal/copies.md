@@ -36,6 +36,18 @@ The leader, and not the node, waits until a gap has lasted 6 s. A commit whose p
 
 `placement/tests/simulation.rs` runs the real controller. Seeds that fail each checker, of 300:
 
+| Checker | Rules of 2dfe3a81 | These rules |
+|---|---|---|
+| The best copy leaves last | 93 | 0 |
+| A second zone is kept | 93 | 0 |
+| No replica gives way to a stopped one | 151 | 0 |
+| A copy counts for what it holds | 83 | 0 |
+| An optional copy has room | 12 | 0 |
+| Optional copies share a budget | 133 | 0 |
+| A copy outlasts its making tenfold | 99 | 0 |
+| A new leader keeps the placement | 37 | 0 |
+| A drain ends | 0 | 0 |
+
 The old rules ran in the same controller, with its clock injected. The model has no shards, no RAM and under 4,096 tables, so it does not reach the planner's window.
 
 ## Not done

@@ -6,7 +6,7 @@ needs the RAM of three nodes, and the disks get several times the reads. At 72,0
 **Cause.** The planner balances fetch rates, whether or not any node is near its limit, and no node reports its RAM hits.
 
 **Open.** Moves for balance now share a limit on the bytes in flight, and a table does not move during its surge or soon after a copy. That spreads the moves over time, and leaves the third copies.
-The case needs an idle machine, and has not run with these changes.
+The case needs an idle machine. One run on a saturated one read 0.75 rows a fetch from the disk (limit 0.8) and refused a fifth of the fetches, which shows nothing.
 
 | Option | Verdict |
 |---|---|
