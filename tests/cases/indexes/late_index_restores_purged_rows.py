@@ -46,7 +46,7 @@ BUILDS = {
     "btree": (SECRET.encode(), lambda dataset: dataset.create_scalar_index("text", "BTREE")),
     "vector": (
         vectors[1000].tobytes(),
-        lambda dataset: dataset.create_index("vector", "IVF_FLAT", num_partitions=2),
+        lambda dataset: dataset.create_index("vector", "IVF_FLAT", num_partitions=2, replace=True),
     ),
 }
 
