@@ -49,6 +49,7 @@ The leader, and not the node, waits until a gap has lasted 6 s. A commit whose p
 | A drain ends | 0 | 0 |
 
 The old rules ran in the same controller, with its clock injected. The model has no shards, no RAM and under 4,096 tables, so it does not reach the planner's window.
+With 900 tables a node and two faults, 6 seeds did. Five passed. In seed 1, 14% of the capacity was copied in the 30 s after the last election. That is not traced, and the old rules did not run at that size.
 
 ## Not done
 
