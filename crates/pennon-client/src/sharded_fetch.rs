@@ -22,6 +22,13 @@ struct RowGroup {
     rows: RowSelector,
 }
 
+impl RowGroup {
+    fn find_min_row_id(&self) -> Option<RowId> {
+        let RowSelector::RowIds(row_ids) = &self.rows else { return None };
+        row_ids.iter().copied().min()
+    }
+}
+
 impl Table {
     pub(crate) async fn fetch_from_shards(
         &self,
@@ -98,13 +105,13 @@ impl Table {
         self.fetch_groups(method::FETCH, request, version, groups, &group_indexes).await
     }
 
-    /// `group_indexes` names the group of each row of the result.
+    /// `groups` is not empty. `group_indexes` names the group of each row of the result.
     async fn fetch_groups(
         &self,
         method: u8,
         request: &FetchRequest,
         mut version: VersionSelector,
-        groups: Vec<RowGroup>,
+        mut groups: Vec<RowGroup>,
         group_indexes: &[Option<usize>],
     ) -> Result<NodeReply> {
         let fetch_group = |RowGroup { replicas, rows }, version| async move {
@@ -112,14 +119,20 @@ impl Table {
             let request = FetchRequest { version, rows, columns, ..*request };
             self.send_fetch(method, &request, &replicas, ReplicaChoice::First).await
         };
-        let (mut groups, mut replies) = (groups.into_iter(), Vec::new());
-        if !matches!(version, VersionSelector::Pinned(_))
-            && let Some(group) = groups.next()
-        {
-            replies.push(fetch_group(group, version).await?);
-            version = VersionSelector::Pinned(replies[0].0.header.version);
+        let mut first_reply = None;
+        if !matches!(version, VersionSelector::Pinned(_)) {
+            // A node refuses a row id below `reused_row_id_end` only in a request that is not pinned.
+            let index = (0..groups.len()).min_by_key(|&index| groups[index].find_min_row_id());
+            let index = index.unwrap_or_default();
+            let reply = fetch_group(groups.remove(index), version).await?;
+            version = VersionSelector::Pinned(reply.0.header.version);
+            first_reply = Some((index, reply));
         }
-        replies.extend(try_join_all(groups.map(|group| fetch_group(group, version))).await?);
+        let fetches = groups.into_iter().map(|group| fetch_group(group, version));
+        let mut replies = try_join_all(fetches).await?;
+        if let Some((index, reply)) = first_reply {
+            replies.insert(index, reply);
+        }
         Ok((merge_replies(&replies, group_indexes)?, replies[0].1))
     }
 
