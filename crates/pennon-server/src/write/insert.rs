@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use futures::FutureExt;
-use pennon_core::{CommitResult, ErrorKind, NewFragment, Result, ensure};
+use pennon_core::{
+    CommitResult, Conflict, Error, ErrorKind, NewFragment, Result, TableDefinition, ensure,
+};
 use pennon_proto::service::RowSelector;
 use pennon_rows::check_no_omitted_fields;
 
@@ -39,6 +41,7 @@ impl Write<'_> {
             let schemas = self.table.get_schema(&definition)?;
             self.may_omit_columns =
                 !has_same_columns(&*input.decode_schema()?, schemas.lance.get_arrow_schema());
+            self.check_base_schema(&definition).await?;
             self.check_backfills().await?;
             ensure!(
                 !input.is_consumed() && conversion_count <= MAX_CONVERSION_COUNT,
@@ -59,6 +62,36 @@ impl Write<'_> {
                 return Err(error);
             }
         }
+    }
+
+    /// The rows are matched to the columns of `definition` by name, so the base version must have that
+    /// schema. A write of keys needs no such check: it conflicts with every change of the schema.
+    async fn check_base_schema(&self, definition: &TableDefinition) -> Result<()> {
+        let (Some(base_version), None) = (self.options.base_version, &definition.primary_key)
+        else {
+            return Ok(());
+        };
+        let (held_hash, winning_version) = self.table.read_history(|history| {
+            let is_held = base_version >= history.get_oldest_version();
+            (
+                is_held.then(|| history.get_definition(base_version).schema_hash),
+                history.get_head().version,
+            )
+        });
+        let base_hash = match held_hash {
+            Some(hash) => hash,
+            None => {
+                let base = self.writer.tables.get_base_state(&self.table, base_version);
+                base.boxed().await?.definition.schema_hash
+            }
+        };
+        if base_hash == definition.schema_hash {
+            return Ok(());
+        }
+        Err(Error::from_conflict(
+            Conflict { winning_version, key: None, row_id: None },
+            format!("the schema changed after base version {base_version}"),
+        ))
     }
 
     async fn insert_with_schemas(
