@@ -23,7 +23,7 @@ use super::{
     versions::{get_schemas, get_table_state, read_table_state},
 };
 use crate::{
-    api::s3::{BUCKET, acquire_commit_lock, format_table_uri, issue_storage_options},
+    api::s3::{acquire_commit_lock, format_table_uri, issue_storage_options},
     jobs::{export, register},
 };
 
@@ -249,11 +249,11 @@ pub(super) async fn register_table(
         )
         .into());
     }
-    let root_uris = [call.services.config.store.format_root_uri(), format!("s3://{BUCKET}/")];
-    let location = match root_uris.iter().find_map(|uri| request.location.strip_prefix(uri)) {
+    let uri = call.services.config.store.format_root_uri();
+    let location = match request.location.strip_prefix(&uri) {
         Some(location) => location,
         None if request.location.contains("://") => {
-            let (location, uri) = (&request.location, &root_uris[0]);
+            let location = &request.location;
             return Err(error!(InvalidInput, "location {location:?} is not under {uri}").into());
         }
         None => &request.location,
