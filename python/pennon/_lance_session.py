@@ -11,6 +11,7 @@ name. Neither identifies a table, so this module decides what may be shared:
 from __future__ import annotations
 
 import os
+import ssl
 import threading
 import uuid
 import weakref
@@ -42,7 +43,8 @@ class HandleClaim:
 class _Handle:
     """A namespace client and an S3 client."""
 
-    table: tuple[int, str, str]
+    scope: tuple[object, ...]
+    """The table, its node and name, and the state of the files of trusted authorities."""
     claim: weakref.ref[HandleClaim]
     namespace: Any = None
     session: _Session | None = None
@@ -59,15 +61,14 @@ class _State:
         self.history_ids: dict[str, str] = {}
         self.handles: deque[_Handle] = deque(maxlen=_MAX_HANDLE_COUNT)
 
-    def claim_handle(self, description: TableDescription, claim: HandleClaim) -> _Handle:
-        table = (description.table_id, description.url, description.name)
+    def claim_handle(self, scope: tuple[object, ...], claim: HandleClaim) -> _Handle:
         with self.lock:
-            idle_handles = (it for it in self.handles if it.table == table and it.claim() is None)
+            idle_handles = (it for it in self.handles if it.scope == scope and it.claim() is None)
             if handle := next(idle_handles, None):
                 self.handles.remove(handle)
                 handle.claim = weakref.ref(claim)
                 return handle
-        return _Handle(table, weakref.ref(claim))
+        return _Handle(scope, weakref.ref(claim))
 
     def select_session(self, location: str, history_id: str) -> _Session:
         from lance.lance import _Session
@@ -99,7 +100,10 @@ class SharedSession:
             _inherited_states.append(self._state)
             self._state = _State()
         state, claim = self._state, HandleClaim()
-        handle = state.claim_handle(description, claim)
+        # An HTTP client reads its authorities once. The S3 client takes the default ones.
+        ca_files = properties.get("tls.ssl_ca_cert"), ssl.get_default_verify_paths().cafile
+        table = (description.table_id, description.url, description.name)
+        handle = state.claim_handle((*table, *map(_get_file_revision, ca_files)), claim)
         if handle.namespace is None:
             # The segment gives the handle its own S3 client. URL normalization removes it.
             uri = f"{description.url}/{uuid.uuid4().hex}/.."
@@ -125,6 +129,13 @@ class SharedSession:
             if state.session is session:
                 state.handles.append(handle)
         return dataset, claim
+
+
+def _get_file_revision(path: str | None) -> tuple[int, int, int] | None:
+    if path is None:
+        return None
+    status = os.stat(path)
+    return status.st_ino, status.st_mtime_ns, status.st_size
 
 
 def _get_index_cache_bytes() -> int:

@@ -163,6 +163,11 @@ impl FileNamer {
         Some((id, location, Some(fields.next()?.parse().ok()?)))
     }
 
+    /// Changes with the secret that signs the names, and reveals nothing of it.
+    pub fn compute_fingerprint(&self) -> u64 {
+        self.compute_mac("fingerprint") as u64
+    }
+
     fn compute_mac(&self, fields: &str) -> u128 {
         let hash = blake3::keyed_hash(&self.mac_key, fields.as_bytes());
         u128::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))

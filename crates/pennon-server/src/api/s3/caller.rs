@@ -71,12 +71,13 @@ pub fn issue_storage_options(
 }
 
 /// Changes whenever a version number or a file name of the table's location may get other contents,
-/// which invalidates a client's caches.
+/// or a file gets another name, which invalidates a client's caches.
 fn format_history_id(services: &Services, table_id: TableId) -> String {
     let catalog = &services.cluster.catalog;
     let name_epoch = catalog.read_metadata(|it| it.name_epochs.get(&table_id).copied());
     let name_epoch = name_epoch.unwrap_or_default().number;
-    format!("{table_id}-{}-{name_epoch}", catalog.get_recovery_epoch())
+    let fingerprint = services.cluster.create_file_namer(table_id).compute_fingerprint();
+    format!("{table_id}-{fingerprint:x}-{}-{name_epoch}", catalog.get_recovery_epoch())
 }
 
 /// `options` are a result of [`issue_storage_options`].
