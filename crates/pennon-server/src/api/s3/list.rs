@@ -116,7 +116,14 @@ pub(super) async fn list_objects(
         gapless_listing = Some(GaplessListing::default());
     }
     let mut pages = Vec::new();
-    let is_grouped = delimiter == Some("/") && !relative_prefix.contains('/');
+    // Only its files tell whether such a directory has a key after `start_after`.
+    let starts_inside = |name| {
+        let rest = start_after.and_then(|key| key.strip_prefix(&directory)?.strip_prefix(name));
+        rest.is_some_and(|rest| !rest.starts_with(char::MAX))
+    };
+    let is_grouped = delimiter == Some("/")
+        && !relative_prefix.contains('/')
+        && !VIRTUAL_FILE_DIRECTORIES.into_iter().any(starts_inside);
     if is_grouped {
         // Only the directories' names are listed, which saves reading the table's history.
         let build_object =
