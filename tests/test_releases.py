@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import tarfile
 import time
+import uuid
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
@@ -14,7 +15,7 @@ from typing import Any
 import psutil
 import pyarrow as pa
 import pytest
-from bucket import find_plain_table
+from bucket import PlainTable, find_plain_table
 from cluster import (
     BINARY,
     Api,
@@ -254,3 +255,33 @@ def test_address_from_a_release_needs_its_version_after_the_conversion(
             table.delete(row_ids=[0])
         table.snapshot().delete(row_ids=[0])
         assert table.take(table.append(make_rows([200])).row_ids)["id"].to_pylist() == [200]
+
+
+@pytest.mark.parametrize("expected", FIXTURE_PATHS[1:2], ids=["format 1"], indirect=True)
+def test_copy_of_the_bucket_keeps_the_other_files_of_a_registered_table(
+    tmp_path: Path, expected: dict[str, Any]
+) -> None:
+    """Format 1 recorded no fence version, below which the manifests would show the copy."""
+    assert expected["release"] == "1a9bdf7"
+    with start_cluster(tmp_path, *SETTINGS) as cluster:
+        store, bucket = cluster.connect_store(), cluster.ready["store"]["bucket"]
+        names = ["in_log$registered", "in_log$edited"]
+        registered, created = (
+            find_plain_table(cluster, RemoteTable(cluster.api, it)) for it in names
+        )
+        for key in registered.list_objects("_versions/"):
+            with suppress(store.exceptions.NoSuchKey):
+                body = store.get_object(Bucket=bucket, Key=key)["Body"].read()
+                store.put_object(Bucket=bucket, Key=key, Body=body)
+
+        def put_orphan(table: PlainTable) -> str:
+            key = f"{table.location}/data/{uuid.uuid4()}.lance"
+            store.put_object(Bucket=bucket, Key=key, Body=b"rows")
+            return key
+
+        copied_key = put_orphan(registered)
+        # The second deletion follows a whole search in which `copied_key` was old enough.
+        for _ in range(2):
+            key = put_orphan(created)
+            wait_until(lambda key=key: key not in created.list_objects("data/"), "cleanup has run")
+        assert copied_key in registered.list_objects("data/")

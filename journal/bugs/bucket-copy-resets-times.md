@@ -15,4 +15,7 @@ My first fix missed the purge of a dropped table, which a model testing it found
 **Tests.** The three `*bucket_copy_*.py` in `tests/cases/loss`.
 
 **Cost.** One listing for each check of a registered table. In a copied bucket, the orphans of a registered
-table are never deleted. A table that format version 1 registered has no fence version, and is not covered.
+table are never deleted. That remains: it costs storage, and nothing else tells an orphan from a user's file.
+
+**Format version 1** recorded no fence version, so its tables were not covered at first. Their oldest manifest now shows the copy.
+The test is `test_copy_of_the_bucket_keeps_the_other_files_of_a_registered_table`.

@@ -81,9 +81,11 @@ pub(super) async fn check_modification_times(
 ) -> Result<Retention> {
     if retention.is_registered() {
         let manifests = list_manifests(store, location, Priority::Maintenance).await?;
-        let registered_manifests = manifests
-            .iter()
-            .filter(|(version, _)| version.is_some_and(|it| it < retention.fence_version));
+        // Format version 1 recorded no fence, but the oldest manifest precedes that registration too.
+        let is_registered =
+            |version| version < retention.fence_version || retention.fence_version < Version::FIRST;
+        let registered_manifests =
+            manifests.iter().filter(|(version, _)| version.is_some_and(is_registered));
         let first_time_ms = registered_manifests.map(|(_, object)| object.modified_at_ms).min();
         if first_time_ms.is_some_and(|time_ms| !retention.precedes_registration(time_ms)) {
             retention.distrust_modification_times();
