@@ -230,3 +230,56 @@ def test_index_of_an_old_lance_release_is_refused(
     set_writer_version(cluster, plain_table, "0.8.15")
     table.post("register", {"location": plain_table.uri})
     assert scan_keys(table) == list(range(5))
+
+
+@pytest.mark.parametrize("change", ["none", "earlier rename", "later rename", "overwrite"])
+def test_rollback_to_a_registered_version_keeps_the_declared_key(
+    table: RemoteTable, plain_table: PlainTable, change: str
+) -> None:
+    old_name = "old_id" if change == "earlier rename" else "id"
+    dataset = plain_table.write(pa.table({old_name: [1, 2], "other": [3, 3]}), "create")
+    if change == "earlier rename":
+        dataset.alter_columns({"path": old_name, "name": "id"})
+        dataset.update({"other": "4"})
+    elif change == "overwrite":
+        plain_table.write(pa.table({"other": [4], "id": [1]}), "overwrite")
+    table.post("register", {"location": plain_table.uri}, primary_key="id")
+    if change == "later rename":
+        table.open_lance().delete("true")
+        table.open_lance().alter_columns({"path": "id", "name": "new_id"})
+
+    dataset = table.open_lance(1)
+    dataset.restore()
+    assert dataset.schema == table.open_lance().schema
+    with pytest.raises(ApiError, match="DuplicateKey"):
+        table.insert(pa.table({old_name: [1], "other": [5]}))
+    dataset.insert(pa.table({old_name: [6], "other": [3]}))
+    assert table.open_lance().to_table()[old_name].to_pylist() == [1, 2, 6]
+
+
+@pytest.mark.parametrize("old_keys", [[1, 1], [1, None]])
+def test_rollback_to_a_version_that_violates_the_declared_key_is_refused(
+    table: RemoteTable, plain_table: PlainTable, old_keys: list[int | None]
+) -> None:
+    plain_table.write(pa.table({"id": old_keys, "other": [1, 2]}), "create").delete("other = 2")
+    table.post("register", {"location": plain_table.uri}, primary_key="id")
+    with pytest.raises((OSError, ValueError, RuntimeError), match="cannot restore version 1"):
+        table.open_lance(1).restore()
+    assert table.get_version() == 3
+
+
+def test_registered_rows_have_the_versions_that_wrote_them(
+    table: RemoteTable, plain_table: PlainTable
+) -> None:
+    def list_versions(dataset: lance.LanceDataset) -> list[tuple[int, ...]]:
+        columns = ["id", "_row_created_at_version", "_row_last_updated_at_version"]
+        return [tuple(row[name] for name in columns) for row in scan_with_lineage(dataset)]
+
+    plain_table.write(pa.table({"id": [0, 1]}), "create")
+    plain_table.write(pa.table({"id": [2]}), "append").add_columns({"double": "id * 2"})
+    plain_table.write(pa.table({"id": [4], "double": [8]}), "append").delete("id = 0")
+    table.post("register", {"location": plain_table.uri})
+
+    expected = [(1, 1, 3), (2, 2, 3), (4, 4, 4)]
+    assert list_versions(table.open_lance(2)) == [(0, 1, 1), (1, 1, 1), (2, 2, 2)]
+    assert list_versions(table.open_lance()) == list_versions(plain_table.open()) == expected

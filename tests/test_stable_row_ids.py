@@ -215,3 +215,15 @@ def test_unsupported_old_version_does_not_block_a_registration_unless_it_is_tagg
     native_table = database.register_table(table.name, plain_table.uri)
     assert [version.version for version in native_table.list_versions()] == [3, 2]
     assert table.open_lance().to_table().to_pylist() == [{"id": 1}]
+
+
+def test_converted_rows_report_no_version_before_their_own(database, table):
+    table.write_lance(keep_row_addresses(pa.table({"id": [1]})), "create")
+    table.open_lance().update_schema_metadata({"pennon:stable-row-ids": None})
+    native_table = database.open_table(table.name)
+    versions = {key: native_table.append([{"id": key}]).version for key in range(2, 34)}
+    wait_until(lambda: native_table.describe().has_stable_row_ids, "the table is converted")
+    columns = ["_row_created_at_version", "_row_last_updated_at_version"]
+    dataset = table.open_lance()
+    for row in dataset.to_table(columns=["id", *columns]).to_pylist():
+        assert all(versions.get(row["id"], 1) <= row[name] <= dataset.version for name in columns)

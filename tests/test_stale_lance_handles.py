@@ -179,3 +179,37 @@ def test_compaction_lands_after_columns_were_dropped(table: RemoteTable, file_ve
     assert Compaction.commit(table.open_lance(), results).fragments_removed == 2
     expected = [{"id": key, "point": {"x": 1}} for key in [0, 2, 3]]
     assert table.open_lance().to_table().to_pylist() == expected
+
+
+@pytest.mark.parametrize("file_version", ["legacy", "2.0", "2.1"])
+def test_append_of_nested_columns_lands_after_a_drop_and_a_rename(
+    table: RemoteTable, file_version: str
+) -> None:
+    row = {"dropped": 1, "point": {"x": 1, "y": "a"}, "tags": ["b"], "old": 2}
+    rows = pa.Table.from_pylist([row])
+    stale_dataset = table.write_lance(rows, "create", data_storage_version=file_version)
+    table.open_lance().drop_columns(["dropped"])
+    table.open_lance().alter_columns({"path": "old", "name": "new"})
+    stale_dataset.insert(rows)
+    expected = {"point": row["point"], "tags": ["b"], "new": 2}
+    table.open_lance().insert(pa.Table.from_pylist([expected]))
+    assert table.open_lance().to_table().to_pylist() == [expected] * 3
+
+
+@pytest.mark.parametrize("file_version", ["2.0", "2.1"])
+@pytest.mark.parametrize("is_cast", [False, True])
+def test_mapped_file_lands_unless_its_column_was_cast(
+    table: RemoteTable, file_version: str, is_cast: bool
+) -> None:
+    rows = pa.table({"first": [1], "second": [2]})
+    dataset = table.write_lance(rows, "create", data_storage_version=file_version)
+    # An overwrite's files have their own field ids.
+    [fragment] = lance.fragment.write_fragments(
+        rows.select(["second", "first"]), dataset, mode="overwrite"
+    )
+    fragment.files[0].fields, fragment.files[0].column_indices = [0, 1], [1, 0]
+    if is_cast:
+        dataset.alter_columns({"path": "second", "data_type": pa.int32()})
+    with pytest.raises(LANCE_ERRORS, match="schema change") if is_cast else nullcontext():
+        lance.LanceDataset.commit(dataset, lance.LanceOperation.Append([fragment]), dataset.version)
+    assert table.open_lance().to_table().to_pylist() == rows.to_pylist() * (1 if is_cast else 2)

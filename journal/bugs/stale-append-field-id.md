@@ -10,7 +10,7 @@ table's.
 
 **Fix:** Each field that a new fragment's file claims must be in the file's schema, with the table's id,
 parent and type, and its current or a former name. A first fix ignored the ids, and so accepted the name of
-any other field; that remains only for files whose caller maps the columns itself. The definition records
+any other field. A [later fix](stale-append-column-mapping.md) covers mapped and legacy files. The definition records
 former names, so that an append still lands after a rename. Lance's flag for ids that are never reused would
 lock out older clients.
 
@@ -18,4 +18,4 @@ lock out older clients.
 `tests/test_stale_lance_handles.py`.
 
 **Cost:** A field in catalog format 4, and three cached reads for each new file. A file from before a rename
-that preceded the upgrade or the registration is refused. Files in the legacy format are not checked.
+that preceded the upgrade or the registered versions is refused.

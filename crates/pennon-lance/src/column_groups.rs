@@ -209,6 +209,10 @@ pub fn group_columns(
     Ok(Some(ColumnGroups { groups, sources }))
 }
 
+fn is_list_type(logical_type: &str) -> bool {
+    logical_type.trim_start_matches("large_").starts_with("list")
+}
+
 /// A dropped field has no name, since a later field may have taken it.
 fn name_dropped_fields(trees: &mut [FieldTree]) {
     let names: HashSet<_> = trees.iter().map(|tree| tree.field.name.clone()).collect();
@@ -218,6 +222,12 @@ fn name_dropped_fields(trees: &mut [FieldTree]) {
             while names.contains(&field.name) {
                 field.name.push('_');
             }
+        }
+        // Lance's legacy reader gives every element of a list this name and nullability.
+        if let ([element], true) = (&mut children[..], is_list_type(&field.logical_type))
+            && element.field.name.is_empty()
+        {
+            (element.field.name, element.field.nullable) = ("item".into(), true);
         }
         name_dropped_fields(children);
     }

@@ -26,7 +26,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     encode::{FileLayout, check_compression},
     error::Context,
-    field_tree::compute_layout_hash,
+    field_tree::{compute_layout_hash, compute_legacy_layout_hash},
     flags::{FLAG_EXPORTED, FRAGMENT_FLAGS, INDEX_READER_FLAG, check_feature_flags},
     manifest::build_writer_version,
     reused_row_ids::get_reused_row_id_end,
@@ -235,6 +235,10 @@ pub(crate) fn decode_definition(definition: &TableDefinition) -> Result<pb::Mani
         .or_internal("cannot decode the table definition")
 }
 
+pub(crate) fn has_legacy_format(data_format: Option<&pb::manifest::DataStorageFormat>) -> bool {
+    data_format.is_some_and(|it| it.version == ConcreteFileVersion::V1.to_manifest_string())
+}
+
 /// A parsed [`TableDefinition`]. It depends only on what `schema_hash` covers.
 #[derive(Clone, Debug)]
 pub struct TableSchema {
@@ -251,7 +255,11 @@ impl TableSchema {
     pub fn new(definition: &TableDefinition) -> Result<Self> {
         let pb::Manifest { fields, schema_metadata, data_format, .. } =
             decode_definition(definition)?;
-        let layout_hash = compute_layout_hash(&fields);
+        let is_legacy = has_legacy_format(data_format.as_ref());
+        let layout_hash = match is_legacy {
+            true => compute_legacy_layout_hash(&fields),
+            false => compute_layout_hash(&fields),
+        };
         let mut manifest = Manifest::try_from(pb::Manifest {
             fields,
             schema_metadata,
@@ -280,7 +288,7 @@ impl TableSchema {
             }
         }
         // In the legacy format, the empty strings of a nullable field are read as nulls.
-        if manifest.data_storage_format.lance_file_format() != ConcreteFileVersion::V1 {
+        if !is_legacy {
             manifest.schema.fields.iter_mut().for_each(allow_nulls);
         }
         Ok(Self {

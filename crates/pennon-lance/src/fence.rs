@@ -19,7 +19,7 @@ use crate::{
     flags::{FLAG_EXPORTED, FRAGMENT_FLAGS, compute_file_version_flag},
     manifest::{append_section, build_timestamp, build_writer_version, finish_manifest_file},
     reused_row_ids::record_reused_row_ids,
-    stable_row_ids::assign_row_ids,
+    stable_row_ids::{assign_row_ids, assign_row_versions},
     translate::ParsedManifest,
 };
 
@@ -60,6 +60,8 @@ pub fn find_outdated_metadata(manifest_file: &Bytes) -> Result<Option<OutdatedMe
 pub struct Adoption<'a> {
     /// It has no effect on a table that cannot get stable row ids.
     pub assigns_row_ids: bool,
+    /// [`crate::HistoryTranslator::get_fragment_messages`] at the head, for the row versions.
+    pub head_fragments: &'a [pb::DataFragment],
     /// [`crate::RowIdReuse::end_row_id`], or 0.
     pub reused_row_id_end: u64,
     /// The caller must check the keys.
@@ -79,8 +81,8 @@ pub fn generate_next_fence(
     let ParsedManifest { message: mut head, message_offset, indices, .. } =
         ParsedManifest::parse(head_file)?;
     record_reused_row_ids(&mut head, adoption.reused_row_id_end);
-    if adoption.assigns_row_ids {
-        assign_row_ids(&mut head, &indices);
+    if adoption.assigns_row_ids && assign_row_ids(&mut head, &indices) {
+        assign_row_versions(&mut head, adoption.head_fragments);
     }
     if let Some(name) = adoption.primary_key {
         declare_primary_key(&mut head, name)?;

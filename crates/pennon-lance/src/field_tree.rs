@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use lance_file::format::pb::Field;
 use lance_table::format::pb;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::definition::{MANIFEST_FIELDS_TAG, MANIFEST_SCHEMA_METADATA_TAG, append_schema};
 
@@ -51,6 +51,12 @@ impl FieldTree {
 pub(crate) fn compute_layout_hash(fields: &[Field]) -> u64 {
     let fields = fields.iter().map(|field| Field { nullable: true, ..strip_field(field) });
     xxh3_64(&encode_fields(fields.collect()))
+}
+
+/// As [`compute_layout_hash`], for the legacy format, in which the empty strings of a nullable field
+/// are nulls. The seed keeps it from matching a cached page that has the other hash.
+pub(crate) fn compute_legacy_layout_hash(fields: &[Field]) -> u64 {
+    xxh3_64_with_seed(&encode_fields(fields.iter().map(strip_field).collect()), 1)
 }
 
 /// A `Manifest` message with only `fields`, which is the same in every process.

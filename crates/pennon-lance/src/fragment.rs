@@ -159,7 +159,7 @@ pub(crate) fn encode_row_ids(row_ids: &RowIdSequence) -> Bytes {
     sequence.encode_to_vec().into()
 }
 
-fn encode_versions(versions: &VersionSequence) -> Vec<u8> {
+pub(crate) fn encode_versions(versions: &VersionSequence) -> Vec<u8> {
     let runs = versions.iter_runs().map(|(offsets, version)| pb::RowDatasetVersionRun {
         span: Some(build_range_segment(offsets.start.into(), offsets.end.into())),
         version: version.0,

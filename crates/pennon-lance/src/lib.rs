@@ -82,7 +82,7 @@ pub use manifest::{
 };
 pub use metadata_cache::{get_metadata_cache_bytes, set_metadata_cache_capacity};
 pub use names::*;
-pub use new_columns::build_new_columns_commit;
+pub use new_columns::{build_new_columns_commit, check_null_encoding};
 pub use read::{
     get_column_ranges, read_fragment, read_fragment_prefix, read_fragment_row, take_fragment_rows,
 };

@@ -2,21 +2,51 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::{
+    array::{RecordBatch, new_null_array},
+    datatypes::Schema,
+};
 use lance_table::format::pb::{
     self,
     transaction::{Operation, Project},
 };
-use pennon_core::{Change, Intent, Result, TableDefinition, TableState, TransactionId, ensure};
+use pennon_core::{
+    Change, Intent, Result, TableDefinition, TableState, TransactionId, ensure, error,
+};
 use prost::Message;
 
 use crate::{
     FileEncoder, TableSchema,
     definition::{build_definition, decode_definition, extract_definition},
+    encode::encode_file,
     error::Context,
     fence::encode_transaction,
     translate::collect_field_ids,
 };
+
+/// Fails if the encoding options of one of `columns` fail for a null, which every writer that omits
+/// the column stores. Lance checks them only when it encodes rows.
+pub async fn check_null_encoding(
+    table_definition: &TableDefinition,
+    columns: &Schema,
+) -> Result<()> {
+    let schema = TableSchema::new(&extract_definition(&pb::Manifest {
+        data_format: decode_definition(table_definition)?.data_format,
+        ..decode_definition(&build_definition(columns, None)?)?
+    })?)?;
+    let Some(plain_schema) = schema.remove_encoding_options() else { return Ok(()) };
+    let fields = schema.get_arrow_schema().fields().iter();
+    let nulls = fields.map(|field| new_null_array(field.data_type(), 1)).collect();
+    let rows = [RecordBatch::try_new(schema.get_arrow_schema().clone(), nulls)
+        .or_invalid("cannot build a row of nulls")?];
+    match encode_file(&schema, &rows).await {
+        Err(cause) if encode_file(&plain_schema, &rows).await.is_ok() => Err(error!(
+            InvalidInput,
+            "the table's file format cannot store a null with the lance-encoding metadata of the new columns: {cause}"
+        )),
+        _ => Ok(()),
+    }
+}
 
 pub fn build_new_columns_commit(
     parent: &TableState,

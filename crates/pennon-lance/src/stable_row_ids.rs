@@ -10,7 +10,14 @@ use lance_table::{
     feature_flags::{FLAG_FRAGMENT_REUSE_INDEX, FLAG_ROW_ADDR_INDICES, FLAG_STABLE_ROW_IDS},
     format::{
         index_details_are_row_addrs,
-        pb::{self, data_fragment::RowIdSequence::InlineRowIds},
+        pb::{
+            self,
+            data_fragment::{
+                CreatedAtVersionSequence::InlineCreatedAtVersions,
+                LastUpdatedAtVersionSequence::InlineLastUpdatedAtVersions,
+                RowIdSequence::InlineRowIds,
+            },
+        },
     },
     system_index::frag_reuse::FRAG_REUSE_INDEX_NAME,
 };
@@ -22,10 +29,11 @@ use pennon_core::{
 use crate::{
     definition::{decode_definition, extract_definition},
     fence::encode_transaction,
-    fragment::encode_row_ids,
+    fragment::{encode_row_ids, encode_versions},
     index::{decode_index_message, translate_index},
     reused_row_ids::{compute_row_id_end, get_reused_row_id_end, record_reused_row_ids},
     transaction::build_rewrite,
+    translate::find_message,
 };
 
 /// A table whose schema has this metadata, with the value `false`, keeps its row addresses.
@@ -82,6 +90,31 @@ pub(crate) fn assign_row_ids(manifest: &mut pb::Manifest, indices: &[pb::IndexMe
     true
 }
 
+/// Records row versions in `manifest`, which has just got its row ids. A row keeps those that it has in
+/// `parent_fragments`, and otherwise gets the manifest's version, which is never before the true one.
+pub(crate) fn assign_row_versions(
+    manifest: &mut pb::Manifest,
+    parent_fragments: &[pb::DataFragment],
+) {
+    for fragment in &mut manifest.fragments {
+        let row_count = fragment.physical_rows.min(u32::MAX.into()) as u32;
+        let encode =
+            || encode_versions(&VersionSequence::from_run(Version(manifest.version), row_count));
+        let parent = find_message(parent_fragments, fragment.id);
+        let is_kept = |file: &pb::DataFile| {
+            parent.is_some_and(|parent| parent.files.iter().any(|old| old.path == file.path))
+        };
+        let created_at = (parent.filter(|_| fragment.files.iter().any(is_kept)))
+            .and_then(|parent| parent.created_at_version_sequence.clone());
+        let last_updated_at = (parent.filter(|_| fragment.files.iter().all(is_kept)))
+            .and_then(|parent| parent.last_updated_at_version_sequence.clone());
+        fragment.created_at_version_sequence =
+            created_at.or_else(|| Some(InlineCreatedAtVersions(encode())));
+        fragment.last_updated_at_version_sequence =
+            last_updated_at.or_else(|| Some(InlineLastUpdatedAtVersions(encode())));
+    }
+}
+
 /// The commit that gives `head` stable row ids, or `None` if it has them or must not get them.
 /// Without `tracks_row_id_reuse`, any of its addresses may have been reused.
 pub fn build_row_id_commit(
@@ -123,7 +156,8 @@ pub fn build_row_id_commit(
         Ok(Index { stores_row_addresses, ..index.clone() })
     };
     let add_lineage = |state: &FragmentState| {
-        let versions = VersionSequence::from_run(Version::FIRST, state.fragment.physical_row_count);
+        // The true versions are unknown, and none is later.
+        let versions = VersionSequence::from_run(head.version, state.fragment.physical_row_count);
         let lineage = Lineage { created_at: versions.clone(), last_updated_at: versions };
         let fragment = Arc::new(Fragment { lineage, ..Fragment::clone(&state.fragment) });
         FragmentState { fragment, deletions: state.deletions.clone() }

@@ -6,17 +6,22 @@
 use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lance_file::{format::pb::Field, version::ConcreteFileVersion};
+use lance_file::format::pb::Field;
 use lance_table::{
     format::{Manifest, pb, storage_contract::validate_column_indices},
     transaction::{Operation, validate_operation},
 };
-use pennon_core::{DataFile, Fragment, FragmentState, Result, TableDefinition, ensure};
+use pennon_core::{
+    DataFile, Fragment, FragmentState, Result, TableDefinition, TableState, ensure, error,
+};
+use pennon_rows::MAX_TYPE_DEPTH;
 
 use super::{TableSource, fragments::FRAGMENT_CONCURRENCY};
 use crate::{
-    definition::decode_definition, error::Context, file_schema::read_file_descriptor,
-    flags::parse_file_version, fragment::decode_file_message,
+    definition::{decode_definition, has_legacy_format},
+    error::Context,
+    file_schema::{FileFields, is_legacy_file},
+    fragment::decode_file_message,
 };
 
 /// A file that was written before more renames than this is refused.
@@ -50,13 +55,18 @@ pub(crate) fn collect_field_ids<'a>(
     Ok(field_ids)
 }
 
-/// Whether the ids in a file's own schema are those of `message`. A caller that maps the file's
-/// columns to fields itself may have written it with other ids.
-pub(super) fn has_table_field_ids(message: &pb::DataFile, file_fields: &[Field]) -> bool {
-    let mut file_ids = file_fields.iter().map(|field| field.id);
-    let column_indexes = message.column_indices.iter().filter(|index| **index >= 0);
-    column_indexes.zip(0..).all(|(index, expected)| *index == expected)
-        && message.fields.iter().all(|id| *id < 0 || file_ids.any(|file_id| file_id == *id))
+/// If so, their field ids agree: an overwrite, which assigns the ids again, keeps no file.
+pub(super) fn shares_data_file(old: &TableState, new: &TableState) -> bool {
+    let get_first_file_id = |state: &FragmentState| state.fragment.files.first().map(|it| it.id);
+    old.fragments.iter().any(|(id, old)| {
+        new.fragments.get(id).is_some_and(|new| get_first_file_id(old) == get_first_file_id(new))
+    })
+}
+
+/// Whether `field` of `definition` has `name`, or had it before a rename.
+pub(super) fn has_had_name(definition: &TableDefinition, field: &Field, name: &str) -> bool {
+    field.name == name
+        || definition.former_field_names.iter().any(|it| it.0 == field.id && it.1 == name)
 }
 
 /// The field with `id`, and then its ancestors.
@@ -106,53 +116,56 @@ pub(super) async fn check_file_fields(
     source: &dyn TableSource,
 ) -> Result<()> {
     let manifest = decode_definition(definition)?;
-    let legacy_format = ConcreteFileVersion::V1.to_manifest_string();
-    let is_legacy_table = manifest.data_format.is_some_and(|it| it.version == legacy_format);
+    let is_legacy_table = has_legacy_format(manifest.data_format.as_ref());
     let fields_by_id: HashMap<_, _> = manifest.fields.iter().map(|it| (it.id, it)).collect();
     let check_file = async |(fragment, file): (&Fragment, &DataFile)| {
         let path = source.get_file_namer().format_file_name(file);
         let message = decode_file_message(&file.lance_metadata)?;
-        let is_legacy_file = parse_file_version(&message) == Some(ConcreteFileVersion::V1);
         ensure!(
-            is_legacy_file == is_legacy_table,
+            is_legacy_file(&message) == is_legacy_table,
             InvalidInput,
             "only one of data file {path:?} and the table has the legacy Lance file format"
         );
-        if is_legacy_file {
-            return Ok(());
-        }
-        let file_fields =
-            read_file_descriptor(file, source).await?.0.schema.unwrap_or_default().fields;
-        let has_table_ids = has_table_field_ids(&message, &file_fields);
-        let get_ids = |field: &Field| has_table_ids.then_some((field.id, field.parent_id));
-        let stored_fields: HashSet<_> =
-            file_fields.iter().map(|it| (get_ids(it), &it.name, &it.logical_type)).collect();
-        let is_stored = |field: &Field| {
-            let former_names = definition.former_field_names.iter().filter(|it| it.0 == field.id);
-            let mut names = std::iter::once(&field.name).chain(former_names.map(|it| &it.1));
-            names.any(|name| stored_fields.contains(&(get_ids(field), name, &field.logical_type)))
-        };
-        // A file lists only its leaves.
-        let listed_fields = message.fields.iter().flat_map(|id| iter_ancestors(&fields_by_id, *id));
-        // A cast gives a field another id, which would leave the file's values unread.
-        let unread_names: HashSet<_> = (file_fields.iter())
-            .filter(|field| has_table_ids && !fields_by_id.contains_key(&field.id))
-            .map(|field| (field.parent_id, &field.name))
-            .collect();
-        let cast_fields = manifest.fields.iter().filter(|field| {
-            fragment.files.len() == 1 && unread_names.contains(&(field.parent_id, &field.name))
-        });
-        for field in listed_fields.chain(cast_fields) {
-            ensure!(
-                is_stored(field),
+        let build_error = |field: &Field| {
+            error!(
                 InvalidInput,
                 "data file {path:?} conflicts with a schema change: its field {} is not {:?} of type {}. Write it again on the latest version",
                 field.id,
                 field.name,
                 field.logical_type
-            );
+            )
+        };
+        let file_fields = FileFields::read_from_file(file, &message, source).await?;
+        let (mut listed_ids, mut unread_names) = (HashSet::new(), HashSet::new());
+        for &(id, file_id) in &file_fields.id_pairs {
+            let mut stored_fields = file_fields.iter_ancestors(file_id);
+            for field in iter_ancestors(&fields_by_id, id) {
+                let is_same_field = |stored: &Field| {
+                    has_had_name(definition, field, &stored.name)
+                        && stored.logical_type == field.logical_type
+                        && (stored.parent_id < 0) == (field.parent_id < 0)
+                };
+                if !stored_fields.next().is_some_and(is_same_field) {
+                    return Err(build_error(field));
+                }
+                listed_ids.insert(field.id);
+            }
+            // Only a field that the table lacks is left. The id of its parent is the table's
+            // unless the file is mapped.
+            let unread_fields =
+                stored_fields.take(MAX_TYPE_DEPTH).filter(|stored| match file_id == Some(id) {
+                    true => !fields_by_id.contains_key(&stored.id),
+                    false => stored.parent_id < 0 && file_id == Some(stored.id),
+                });
+            unread_names.extend(unread_fields.map(|stored| (stored.parent_id, &stored.name)));
         }
-        Ok(())
+        // A cast gives a field another id, which would leave the file's values unread.
+        let is_cast = |field: &&Field| {
+            fragment.files.len() == 1
+                && unread_names.contains(&(field.parent_id, &field.name))
+                && !listed_ids.contains(&field.id)
+        };
+        manifest.fields.iter().find(is_cast).map_or(Ok(()), |field| Err(build_error(field)))
     };
     let files = new_fragments
         .iter()

@@ -13,6 +13,7 @@ use prost::Message;
 use super::{
     TableSource,
     change::{check_distinct_files, compute_change},
+    file_fields::{list_former_field_names, shares_data_file},
     fragments::{FRAGMENT_CONCURRENCY, FragmentTranslator, Trust, find_message},
     parse::ParsedManifest,
 };
@@ -20,7 +21,7 @@ use crate::{
     TableSchema,
     manifest::{build_writer_version, finish_manifest_file},
     reused_row_ids::{compute_row_id_end, record_reused_row_ids},
-    stable_row_ids::assign_row_ids,
+    stable_row_ids::{assign_row_ids, assign_row_versions},
 };
 
 /// The transaction id of a version that a table was registered with. No commit can have it, because
@@ -100,6 +101,11 @@ impl HistoryTranslator {
         &self.state
     }
 
+    /// The fragments of the last manifest, with their row ids and row versions.
+    pub fn get_fragment_messages(&self) -> &[pb::DataFragment] {
+        &self.messages
+    }
+
     /// Returns the delta from the last manifest. It applies only if `version` is the next one.
     pub async fn translate_next(
         &mut self,
@@ -110,7 +116,9 @@ impl HistoryTranslator {
         if self.assigns_row_ids && self.known_reuse.is_none_or(|reuse| reuse.version <= version) {
             let end_row_id = self.known_reuse.map_or(0, |reuse| reuse.end_row_id);
             record_reused_row_ids(&mut manifest.message, end_row_id);
-            assign_row_ids(&mut manifest.message, &manifest.indices);
+            if assign_row_ids(&mut manifest.message, &manifest.indices) {
+                assign_row_versions(&mut manifest.message, &self.messages);
+            }
         }
         let parent = &self.state;
         let mut state = manifest.build_empty_state(parent)?;
@@ -129,6 +137,12 @@ impl HistoryTranslator {
         state.fragments =
             translator.translate_all(parent, &self.messages, &manifest.message.fragments).await?;
         check_distinct_files(state.fragments.values())?;
+        if parent.definition.schema_hash == state.definition.schema_hash
+            || shares_data_file(parent, &state)
+        {
+            let former_names = list_former_field_names(&parent.definition, &state.definition)?;
+            Arc::make_mut(&mut state.definition).former_field_names = former_names;
+        }
         manifest.load_transaction_file(self.source.as_ref()).await?;
         let delta = Delta {
             change: compute_change(parent, &state),

@@ -18,6 +18,7 @@ mod permissions;
 mod rebase;
 mod reused_versions;
 mod rewritten_fragments;
+mod rollback_key;
 mod unseen_segments;
 
 use std::sync::Arc;
@@ -182,13 +183,23 @@ pub async fn translate_manifest(
             .await?;
     }
     let permissions = Permissions::from_transaction(&manifest.transaction)?;
-    let base = match permissions.base {
+    let mut base = match permissions.base {
         Base::Parent => parent.clone(),
         Base::Empty => TableState::new_uncommitted(parent.table_id),
         Base::Rollback(version) => source.retain_table_state(version).await?,
     };
+    let is_rollback = matches!(permissions.base, Base::Rollback(_));
+    let restores_registered_version =
+        is_rollback && base.transaction_id == build_registered_transaction_id(base.version);
     let mut needs_reload = match permissions.base {
         Base::Empty => manifest.keep_primary_key(parent, false)? && manifest.can_writer_reload(),
+        _ if restores_registered_version
+            && rollback_key::declare_parent_key(parent, &mut base)? =>
+        {
+            // A rollback keeps the `writer_version` of its target. Lance 14 and later set this field.
+            manifest.keep_primary_key(&base, true)?
+                && manifest.message.transaction_section.is_some()
+        }
         _ => manifest.keep_primary_key(&base, true).map(|_| false)?,
     };
     // A writer that keeps its own manifest would build its next commit on one without these changes.
@@ -272,7 +283,6 @@ pub async fn translate_manifest(
         change.renamed_columns = list_renamed_columns(parent, &state)?;
     }
     change.staged_manifest_bytes = manifest_file.len() as u32;
-    let is_rollback = matches!(permissions.base, Base::Rollback(_));
     if is_rollback {
         change.reverts_renumbering = parent.is_renumbered_after(base.version);
     } else {
@@ -286,7 +296,7 @@ pub async fn translate_manifest(
         _ => None,
     };
     // Every other version was checked when it was committed.
-    if is_rollback && base.transaction_id == build_registered_transaction_id(base.version) {
+    if restores_registered_version {
         let check = async {
             check_registered_files(parent, &state, source.as_ref()).await?;
             check_unique_keys(&state, source.clone()).await

@@ -9,20 +9,20 @@ use std::{
 
 use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
-use lance_file::{format::pb::Field, version::ConcreteFileVersion};
+use lance_file::format::pb::Field;
 use pennon_core::{
     DataFile, Error, ErrorKind, Fragment, FragmentState, Result, TableState, ensure,
 };
 
-use super::{
-    TableSource,
-    file_fields::{has_table_field_ids, iter_ancestors},
-    fragments::FRAGMENT_CONCURRENCY,
-};
+use super::{TableSource, file_fields::iter_ancestors, fragments::FRAGMENT_CONCURRENCY};
 use crate::{
-    LimitedSource, TableSchema, ValueLimit, definition::decode_definition, error::Context,
-    file_schema::read_file_descriptor, flags::parse_file_version, fragment::decode_file_message,
-    read_fragment_prefix, stored_types::apply_nullability,
+    LimitedSource, TableSchema, ValueLimit,
+    definition::decode_definition,
+    error::Context,
+    file_schema::{FileFields, is_legacy_file},
+    fragment::decode_file_message,
+    read_fragment_prefix,
+    stored_types::apply_nullability,
 };
 
 pub(super) const READ_BYTES: usize = 4 << 20;
@@ -93,8 +93,7 @@ pub(super) async fn check_tightened_columns(
     for fragment in state.fragments.values().rev().take(MAX_CHECKED_FRAGMENT_COUNT) {
         let Some(file) = fragment.fragment.files.first() else { continue };
         if checked_bytes >= MAX_CHECKED_BYTES
-            || parse_file_version(&decode_file_message(&file.lance_metadata)?)
-                == Some(ConcreteFileVersion::V1)
+            || is_legacy_file(&decode_file_message(&file.lance_metadata)?)
         {
             break;
         }
@@ -121,16 +120,21 @@ async fn list_unchecked_columns<'a>(
             required_fields.extend(path.iter().filter(|it| !it.nullable).map(|it| (*it, column)));
         }
     }
-    if required_fields.is_empty() || parse_file_version(&message) == Some(ConcreteFileVersion::V1) {
+    if required_fields.is_empty() || is_legacy_file(&message) {
         return Ok(BTreeSet::new());
     }
-    let file_fields = read_file_descriptor(file, source).await?.0.schema.unwrap_or_default().fields;
-    let has_table_ids = has_table_field_ids(&message, &file_fields);
-    let declared_ids: HashSet<_> = (file_fields.iter().filter(|it| has_table_ids && !it.nullable))
-        .map(|field| (field.id, field.parent_id))
-        .collect();
-    let is_declared = |field: &Field| declared_ids.contains(&(field.id, field.parent_id));
-    Ok(required_fields.into_iter().filter(|it| !is_declared(it.0)).map(|it| it.1).collect())
+    let file_fields = FileFields::read_from_file(file, &message, source).await?;
+    let (mut declared_ids, mut nullable_ids) = (HashSet::new(), HashSet::new());
+    for &(id, file_id) in &file_fields.id_pairs {
+        let field_pairs = iter_ancestors(fields_by_id, id).zip(file_fields.iter_ancestors(file_id));
+        for (field, stored) in field_pairs {
+            let is_declared = !stored.nullable && stored.id == field.id;
+            if is_declared { &mut declared_ids } else { &mut nullable_ids }.insert(field.id);
+        }
+    }
+    let declared_ids = &declared_ids - &nullable_ids;
+    required_fields.retain(|(field, _)| !declared_ids.contains(&field.id));
+    Ok(required_fields.into_iter().map(|(_, column)| column).collect())
 }
 
 /// Reads consecutive rows of one fragment, and shortens each read to fit in `READ_MEMORY_BYTES`.

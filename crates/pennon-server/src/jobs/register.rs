@@ -257,7 +257,13 @@ async fn read_registration(
     let resumed_head = resumed_head.as_ref();
     let version = resumed_head.map_or(Version(head_version.0.saturating_add(1)), |it| it.version);
     let reused_row_id_end = known_reuse.map_or(0, |reuse| reuse.end_row_id);
-    let adoption = Adoption { assigns_row_ids: true, reused_row_id_end, primary_key, resumed_head };
+    let adoption = Adoption {
+        assigns_row_ids: true,
+        head_fragments: translator.get_fragment_messages(),
+        reused_row_id_end,
+        primary_key,
+        resumed_head,
+    };
     let file = generate_next_fence(&head_file, transaction_id, adoption)?;
     let mut delta = translator.translate_next(version, &file).await?;
     // Lance declares primary keys but does not enforce them.

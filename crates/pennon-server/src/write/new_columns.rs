@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use pennon_core::{CommitRequest, CommitResult, ErrorKind, Result, ensure};
-use pennon_lance::build_new_columns_commit;
+use pennon_lance::{build_new_columns_commit, check_null_encoding};
 use pennon_rows::{IpcStreamDecoder, read_ipc_stream};
 
 use super::{commit::Write, input::END_OF_STREAM, state::wait_for_feed};
@@ -36,6 +36,7 @@ impl Write<'_> {
         };
         // Invalid columns must not pause the other writers.
         build_request().await?;
+        Box::pin(check_null_encoding(&self.table.get_head().definition, &columns)).await?;
         let _pause = self.writer.pause_commits(table_id).await;
         let mut attempt_count = 0;
         loop {
