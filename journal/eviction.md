@@ -103,3 +103,30 @@ fetches. With that of the third row it missed the limit narrowly: a p99 of 15.7 
 - An extent is the unit of eviction from the disk, and popular rows are in every extent. With a disk smaller than
   the data, most fetches of 10 rows miss one, although most rows hit. [row-loads.md](row-loads.md) makes those misses cheap.
 - The gain of pacing the writes was not measured by itself.
+
+## Placed rows outrank optional pages
+
+Byte pages, other nodes' rows and replaced rows had the class of a first copy, so they evicted second copies, and counted as live
+for good. [cache.md](../docs/cache.md#eviction) has the queues that replace this. The figures in `bugs/` are from a busy machine.
+
+| Option | Result |
+|---|---|
+| Byte pages in the queue of scans | Not built. In a cache that is full of first copies they would keep 2% and not 10% |
+| One hit raises an optional page | Not built. A Lance scan hits the page of a footer several times, so it takes two passes |
+| Hits raise other nodes' rows too | Not built. The first node of a restart gets every fetch, so all its rows are hit |
+| New queues in the disk's tables | Not built. A rollback would discard those regions. They are saved as the nearest old queue |
+| Copy regions to save second copies, with a capacity of 92% of the regions | 5.9 and 6.1 bytes written for each one committed. Regions of 4 MiB were full at 95% of that capacity |
+| The same, and the capacity leaves 9/16 of an extent in each region | Chosen: 2.0 bytes. Only disk tiers of up to 1 GiB lose capacity, 6.5% of it |
+| A miss answers while a task waits to insert its extent | Not built. Those tasks need a bound, and a part of the write queue is that bound. Copies got a part of their own |
+
+Still open:
+
+- A refill on a node that has answered no fetch starts at an unlimited rate, and no rate follows the disk's write latency. A miss still waits when
+  loads and merges together fill their part of the write queue, and a refill can then take half of the disk. The next step is a `DelayCounter` for that wait, as a third signal of
+  `CopyPacer`, measured with `benchmarks/refill.py`, `miss-storm.toml` and `node-replacement.toml`.
+- Pages of a prefetch plan, active pages that reached `Main` in a cache without second copies, and key pages never become optional.
+- Replaced rows stay live until their fragment is merged or pruned, and also afterwards once the node has served an old version of the table. A burst
+  of upserts can therefore still evict second copies. The planner then sees the gaps.
+- A hit in RAM reaches the disk's entry only when RAM is full, so the disk can make a page optional that RAM serves.
+- A warming copy, unlike a repair, may evict second copies. So may the first rows of a repaired extent of several shards.
+- Extents of just over 1 MiB fill only three quarters of a region of 4 MiB, which is less than the reported capacity.

@@ -8,8 +8,8 @@ mod promotion;
 mod record_reads;
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -33,6 +33,8 @@ use crate::{Admission, CacheConfig, CacheStatistics, DelayCounts, Extent, Extent
 const MAX_MEMORY_BYTES: u64 = 1 << 44;
 /// How often the disk index's growth is taken from the RAM tier.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// An active extent that has no hit in one such period becomes optional.
+const AGING_PERIOD: Duration = Duration::from_secs(300);
 /// A tier is full once entries that no other node holds take this share of its capacity.
 const MIN_FULL_SHARE: f64 = 0.85;
 
@@ -49,6 +51,15 @@ pub struct PageCache {
     reserved_bytes: AtomicU64,
     load_count: AtomicU64,
     directory: std::path::PathBuf,
+}
+
+/// Ends when the cache is dropped.
+async fn run_aging(cache: Weak<PageCache>) {
+    loop {
+        tokio::time::sleep(AGING_PERIOD).await;
+        let Some(cache) = cache.upgrade() else { return };
+        tokio::task::spawn_blocking(move || cache.age_active_extents()).await.ok();
+    }
 }
 
 impl PageCache {
@@ -85,6 +96,7 @@ impl PageCache {
         cache.update_memory_limit();
         let weak_cache = Arc::downgrade(&cache);
         tokio::spawn(run_promotions(weak_cache.clone(), promoted_keys));
+        tokio::spawn(run_aging(weak_cache.clone()));
         tokio::spawn(async move {
             while weak_cache.upgrade().map(|cache| cache.update_memory_limit()).is_some() {
                 tokio::time::sleep(REFRESH_INTERVAL).await;
@@ -189,6 +201,22 @@ impl PageCache {
     /// Changes the eviction class of a cached extent, as when a second copy becomes the primary.
     pub fn set_admission(&self, key: ExtentKey, admission: Admission) {
         self.set_queue(key, admission.into());
+    }
+
+    /// As [`Self::set_admission`], but only for an extent that is unplaced, optional or active.
+    /// Call it for those that the placement asks for.
+    pub fn mark_placed(&self, key: ExtentKey, admission: Admission) {
+        let disk_queue = self.disk.as_ref().and_then(|disk| disk.get_queue(key));
+        if disk_queue.or_else(|| self.ram.get_queue(key)).is_some_and(Queue::is_unplaced) {
+            self.set_admission(key, admission);
+        }
+    }
+
+    /// Makes the active extents optional that had no hit since the last call. The cache calls it
+    /// periodically. It blocks for a time that grows with their number.
+    pub fn age_active_extents(&self) {
+        self.ram.age_active_entries();
+        self.disk.iter().for_each(|disk| disk.age_active_extents());
     }
 
     /// Marks the extent to be evicted before any other.

@@ -48,6 +48,13 @@ impl RecentEvictions {
         }
     }
 
+    /// Whether a miss of `key` would be a refault.
+    pub fn contains(&self, key: ExtentKey, now: Instant) -> bool {
+        let (index, fingerprint) = find_slot(key);
+        self.0.lock().slots[index]
+            .is_some_and(|it| it.0 == fingerprint && now < it.1 + MAX_REFAULT_DELAY)
+    }
+
     pub fn get_refault_share(&self) -> f64 {
         self.0.lock().refault_share
     }

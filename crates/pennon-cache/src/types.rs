@@ -38,8 +38,7 @@ pub enum Lookup {
     Miss,
 }
 
-/// The eviction class of an extent. A full tier evicts the classes in this order, after the
-/// extents that were removed or demoted.
+/// The eviction class of an extent. docs/cache.md has the order in which a full tier evicts them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Admission {
     /// Probably read once. Such extents displace each other rather than the working set.
@@ -55,12 +54,18 @@ pub enum Admission {
     Protected,
     /// The rows of a small commit. Their merge would need a read of the store for each.
     Unmerged,
+    /// Rows that are placed on other nodes. They displace no second copy, however often they are read.
+    Unplaced,
+    /// No placement asks for it. It becomes `Active` once it is read repeatedly.
+    Optional,
+    /// As `Normal`, but it becomes `Optional` after some minutes without a hit.
+    Active,
 }
 
 /// Sizes now, and counts since the cache was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CacheStatistics {
-    /// The bytes of extents and records in RAM, except those that are demoted or from scans.
+    /// The bytes of extents and records in RAM, except those that are evicted before a second copy.
     pub memory_live_bytes: u64,
     /// All memory that the cache holds.
     pub memory_used_bytes: u64,

@@ -67,16 +67,34 @@ impl PageCache {
     /// As [`Self::insert_with_backpressure`], but with a disk tier the extent displaces nothing from
     /// RAM. Use it for copies that no request has asked for.
     pub async fn insert_copy(&self, key: ExtentKey, extent: Extent, admission: Admission) {
+        self.insert_unrequested(key, extent, admission, false).await;
+    }
+
+    /// As [`Self::insert_copy`], but the disk drops the extent rather than evict a live one for it.
+    pub async fn insert_repair(&self, key: ExtentKey, extent: Extent, admission: Admission) {
+        self.insert_unrequested(key, extent, admission, true).await;
+    }
+
+    async fn insert_unrequested(
+        &self,
+        key: ExtentKey,
+        extent: Extent,
+        admission: Admission,
+        is_repair: bool,
+    ) {
         let insert = async {
             match &self.disk {
-                Some(disk) if self.is_disk_larger.load(Relaxed) && !self.ram.has_unused_room() => {
-                    let permit = disk.reserve_write(&extent, WritePriority::Background).await;
+                Some(disk)
+                    if self.is_disk_larger.load(Relaxed)
+                        && (is_repair || !self.ram.has_unused_room()) =>
+                {
+                    let permit = disk.reserve_write(&extent, WritePriority::Copy).await;
                     if let Some(permit) = permit {
-                        disk.insert_extent(key, extent, admission.into(), permit);
+                        disk.enqueue_write(key, extent, admission.into(), permit, is_repair);
                         self.ram.remove_entry(EntryId::for_extent(key));
                     }
                 }
-                _ => self.insert_waiting(key, extent, admission, WritePriority::Background).await,
+                _ => self.insert_waiting(key, extent, admission, WritePriority::Copy).await,
             }
         };
         self.run_insert(key, None, insert).await;

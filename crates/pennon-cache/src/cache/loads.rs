@@ -4,6 +4,7 @@ use std::collections::hash_map;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -78,6 +79,10 @@ impl PageCache {
                     return Ok(extent);
                 }
                 cache.load_count.fetch_add(1, Relaxed);
+                let is_refault = admission == Admission::Optional
+                    && cache.get_recent_evictions().contains(key, Instant::now());
+                // The extents in use exceed the room that optional ones have.
+                let admission = if is_refault { Admission::Active } else { admission };
                 let extent = future.await?;
                 cache.insert_with_backpressure(key, extent.clone(), admission).await;
                 Ok(extent)

@@ -193,6 +193,19 @@ impl Index {
         }
     }
 
+    pub fn age_active_entries(&self) {
+        let end = self.queues.lock().get_end_position(Queue::Active);
+        for (position, key) in std::iter::from_fn(|| self.queues.lock().find_oldest_entry(end)) {
+            self.update_entry(key, |entry| match entry? {
+                entry if entry.position != position => Some(entry),
+                entry => {
+                    let queue = Queue::select_aged_queue(entry.hit_count.swap(0, Relaxed));
+                    Some(Entry { position: self.queues.lock().create_position(queue, 0), ..entry })
+                }
+            });
+        }
+    }
+
     /// Evicts the entry that the queues gave as their victim, or moves it if it was hit. Returns
     /// its size if it was evicted.
     pub fn process_victim(&self, key: ExtentKey, position: Position) -> Option<u64> {

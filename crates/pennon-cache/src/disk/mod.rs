@@ -215,10 +215,22 @@ impl DiskTier {
         queue: Queue,
         permit: OwnedSemaphorePermit,
     ) {
+        self.enqueue_write(key, extent, queue, permit, false);
+    }
+
+    /// With `is_repair`, the extent is dropped unless it fits without the eviction of a live one.
+    pub fn enqueue_write(
+        &self,
+        key: ExtentKey,
+        extent: Extent,
+        queue: Queue,
+        permit: OwnedSemaphorePermit,
+        is_repair: bool,
+    ) {
         let nonce = rand::random();
         let entry = self.shared.index.create_entry(Location::Queued(extent.into()), nonce, queue);
         self.shared.index.update_entry(key, |_| Some(entry));
-        if self.commands.send(Command::Write { key, nonce, permit }).is_err() {
+        if self.commands.send(Command::Write { key, nonce, permit, is_repair }).is_err() {
             self.shared.index.remove_copy(key, nonce, None);
         }
     }
@@ -231,6 +243,14 @@ impl DiskTier {
             None
         });
         record_count
+    }
+
+    pub fn get_queue(&self, key: ExtentKey) -> Option<Queue> {
+        self.shared.index.read_entry(key, |entry| entry.position.get_queue())
+    }
+
+    pub fn age_active_extents(&self) {
+        self.shared.index.age_active_entries();
     }
 
     pub fn set_queue(&self, key: ExtentKey, queue: Queue) {

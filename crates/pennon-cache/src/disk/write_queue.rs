@@ -33,16 +33,18 @@ impl Lane {
 pub(crate) enum WritePriority {
     Foreground,
     Background,
+    /// A refill or a repair. No miss waits for room behind them.
+    Copy,
 }
 
 pub(super) struct WriteQueue {
     /// For each [`WritePriority`], and last for inserts that cannot wait.
-    lanes: [Lane; 3],
+    lanes: [Lane; 4],
 }
 
 impl WriteQueue {
     pub fn new(memory_bytes: u64) -> Self {
-        Self { lanes: [48, 96, 96].map(|divisor| Lane::new(memory_bytes / divisor)) }
+        Self { lanes: [48, 96, 96, 96].map(|divisor| Lane::new(memory_bytes / divisor)) }
     }
 
     pub fn get_max_bytes(&self) -> usize {
@@ -77,6 +79,8 @@ mod tests {
         let queue = WriteQueue::new(0);
         let extent = Extent::from_chunks(vec![0; 900_000].into(), 4096);
         let reserve_write = |priority| queue.reserve_write(&extent, priority).now_or_never();
+        let _copy = reserve_write(WritePriority::Copy).unwrap();
+        assert!(reserve_write(WritePriority::Copy).is_none());
         let background = reserve_write(Background).unwrap();
         assert!(reserve_write(Background).is_none());
         let _foreground = reserve_write(Foreground).unwrap();

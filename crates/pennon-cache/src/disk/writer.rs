@@ -14,14 +14,17 @@ use super::batch::{BATCH_PAGE_COUNT, Batch, BatchExtent, BatchWriter, Source};
 use super::device::PageBuffer;
 use super::format::{Layout, PAGE_BYTES, RegionTable, TableEntry, count_extent_pages};
 use super::index::{Index, Location};
-use crate::ExtentKey;
 use crate::policy::Queue;
+use crate::{Extent, ExtentKey};
 
 /// Small extents start in a hole of this size if there is one, so that they share a write.
 const MIN_RUN_PAGE_COUNT: u64 = 32;
 /// The share of the regions that extents can fill with no eviction for lack of a large hole.
 const USABLE_SHARE: f64 = 0.92;
-/// A fuller region is copied only to save an only copy, and only within the copy credit.
+/// The end of a region that is too short for one more extent of the usual size, on average. It
+/// exceeds the margin of `USABLE_SHARE` only in the smallest regions.
+const REGION_TAIL_BYTES: usize = Extent::TARGET_BYTES / 16 * 9;
+/// A fuller region is copied only to save a live extent, and only within the copy credit.
 const SPARSE_UTILIZATION: f64 = 0.7;
 /// An extent above this part of a region gets a region emptied for it. Evicting in order until a
 /// hole of that size appears could empty much of the tier.
@@ -40,6 +43,7 @@ pub(super) enum Command {
         key: ExtentKey,
         nonce: u64,
         permit: OwnedSemaphorePermit,
+        is_repair: bool,
     },
     Flush(oneshot::Sender<()>),
     EraseRegion(usize, oneshot::Sender<std::io::Result<()>>),
@@ -51,7 +55,8 @@ pub(super) type RegionKeys = Vec<ExtentKey>;
 /// One of the regions is the spare.
 pub(super) fn compute_capacity_bytes(index: &Index, region_count: usize) -> u64 {
     let region_bytes = count_extent_pages(index.region_page_count) as usize * PAGE_BYTES;
-    ((region_count.saturating_sub(1) * region_bytes) as f64 * USABLE_SHARE) as u64
+    let usable_bytes = (region_bytes as f64 * USABLE_SHARE) as usize;
+    (region_count.saturating_sub(1) * usable_bytes.min(region_bytes - REGION_TAIL_BYTES)) as u64
 }
 
 pub(super) struct Writer {
@@ -110,8 +115,8 @@ impl Writer {
                 commands.recv_timeout(TABLE_SAVE_INTERVAL.saturating_sub(saved_at.elapsed()))
             });
             match command {
-                Ok(Command::Write { key, nonce, permit }) => {
-                    self.write_queued_extent(key, nonce, permit)
+                Ok(Command::Write { key, nonce, permit, is_repair }) => {
+                    self.write_queued_extent(key, nonce, permit, is_repair)
                 }
                 Ok(Command::Flush(reply)) => {
                     self.save_tables(usize::MAX);
@@ -128,7 +133,13 @@ impl Writer {
         }
     }
 
-    fn write_queued_extent(&mut self, key: ExtentKey, nonce: u64, permit: OwnedSemaphorePermit) {
+    fn write_queued_extent(
+        &mut self,
+        key: ExtentKey,
+        nonce: u64,
+        permit: OwnedSemaphorePermit,
+        is_repair: bool,
+    ) {
         let queued = self.shared.index.read_entry(key, |entry| match &entry.location {
             Location::Queued(extent) if entry.nonce == nonce => {
                 Some((extent.clone(), entry.position.get_queue()))
@@ -139,7 +150,7 @@ impl Writer {
         let source =
             Source { key, nonce, first_page: None, layout: Layout::new(extent.get_offsets()) };
         let page_count = source.layout.get_allocated_page_count().into();
-        let Some(pages) = self.make_room(queue, page_count) else {
+        let Some(pages) = self.make_room(queue, page_count, is_repair) else {
             return source.drop_extent(&self.shared);
         };
         let max_credit = MAX_CREDIT_REGION_COUNT * u64::from(self.shared.index.region_page_count);
@@ -148,7 +159,7 @@ impl Writer {
     }
 
     /// Allocates pages for an extent of `queue`. It grows the file first, and then evicts or copies.
-    fn make_room(&mut self, queue: Queue, page_count: u64) -> Option<Range<u64>> {
+    fn make_room(&mut self, queue: Queue, page_count: u64, is_repair: bool) -> Option<Range<u64>> {
         let shared = self.shared.clone();
         let (index, mut has_copied) = (&shared.index, false);
         if page_count > count_extent_pages(index.region_page_count).into() {
@@ -166,7 +177,7 @@ impl Writer {
             let capacity_bytes = compute_capacity_bytes(index, region_count);
             let queues = index.queues.lock();
             let is_fitting = queues.get_total_bytes() <= capacity_bytes;
-            let (position, key) = queues.find_victim(capacity_bytes)?;
+            let (position, key) = queues.find_victim(capacity_bytes, true)?;
             drop(queues);
             if !index.is_protected(key) {
                 skipped_keys.clear();
@@ -176,17 +187,23 @@ impl Writer {
                 continue;
             }
             let victim_queue = position.get_queue();
-            // A small extent of a scan may still take the scans' share.
+            let is_victim_live = victim_queue >= Queue::SecondCopy;
             let is_outranked = match queue {
-                Queue::Scan | Queue::Scanned if !self.is_large(page_count) => false,
-                _ => !queue.has_only_copies() && queue < victim_queue,
+                _ if is_repair => is_victim_live,
+                // A small optional extent may still take its share from only copies.
+                Queue::Scan | Queue::Scanned | Queue::Unplaced | Queue::Optional
+                    if !self.is_large(page_count) =>
+                {
+                    victim_queue == Queue::SecondCopy
+                }
+                _ => !queue.has_only_copies() && queue < victim_queue && is_victim_live,
             };
             if is_outranked && self.is_large(page_count) {
                 return None;
             } else if is_fitting
                 && !has_copied
                 && victim_queue != Queue::Demoted
-                && self.merge_holes(page_count, victim_queue.has_only_copies())
+                && self.merge_holes(page_count, is_victim_live)
             {
                 has_copied = true;
             } else if is_outranked {
@@ -245,11 +262,11 @@ impl Writer {
 
     /// Makes a hole of `page_count` from the sparsest region. Returns false if that is not worth
     /// its writes.
-    fn merge_holes(&mut self, page_count: u64, saves_only_copy: bool) -> bool {
+    fn merge_holes(&mut self, page_count: u64, saves_live_extent: bool) -> bool {
         let Some((used_count, id)) = self.find_sparsest_region() else { return false };
         let total_count = u64::from(count_extent_pages(self.shared.index.region_page_count));
         let is_sparse = (used_count as f64) < SPARSE_UTILIZATION * total_count as f64;
-        let is_affordable = saves_only_copy && used_count <= self.copy_credit_page_count;
+        let is_affordable = saves_live_extent && used_count <= self.copy_credit_page_count;
         if used_count + page_count <= total_count && (is_sparse || is_affordable) {
             let spare_id = self.spare_region_id.take();
             self.empty_region(id, spare_id);
@@ -338,7 +355,7 @@ impl Writer {
                         nonce: entry.nonce,
                         first_page: (first_page - index.get_extent_pages(id).start) as u32,
                         layout: layout.clone(),
-                        queue: entry.position.get_queue(),
+                        queue: entry.position.get_queue().get_stored_queue(),
                         hit_count: entry.hit_count.load(Relaxed),
                     })
                 }

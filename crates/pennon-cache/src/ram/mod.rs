@@ -263,6 +263,8 @@ impl RamTier {
         let size_bytes = compute_entry_bytes(offsets.len(), data.len());
         let is_duplicate = is_on_disk && is_large_extent(id, size_bytes);
         let (ghost, fingerprint) = self.find_ghost(id);
+        // The disk's queue decides whether the node keeps the extent.
+        let queue = if is_on_disk && queue.is_unplaced() { Queue::Probation } else { queue };
         let queue = match queue {
             _ if is_duplicate => queue.min(Queue::SecondCopy),
             Queue::Unmerged | Queue::Main if is_on_disk => Queue::Probation,
@@ -337,6 +339,16 @@ impl RamTier {
             ids.clone().for_each(|id| self.index.prefetch_bucket(self.index.compute_hash(id)));
             ids.for_each(|id| self.remove_entry(id));
         }
+    }
+
+    pub fn get_queue(&self, key: ExtentKey) -> Option<Queue> {
+        let entry = self.index.find_entry(EntryId::for_extent(key))?;
+        Some(self.space.lock().find_position(&entry)?.get_queue())
+    }
+
+    pub fn age_active_entries(&self) {
+        let end = self.space.lock().queues.get_end_position(Queue::Active);
+        while self.space.lock().age_entry(end) {}
     }
 
     pub fn set_queue(&self, key: ExtentKey, mut queue: Queue, is_on_disk: bool) {

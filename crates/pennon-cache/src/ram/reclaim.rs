@@ -143,7 +143,7 @@ impl Reclaim<'_> {
     fn evict_entries(&self, target_bytes: u64) -> bool {
         let (tier, mut evicted_bytes) = (self.tier, 0);
         while evicted_bytes < target_bytes {
-            let victim = tier.space.lock().process_victim();
+            let victim = tier.space.lock().process_victim(tier.disk.is_none());
             let Some((entry, queue, hit_count, is_evicted)) = victim else { break };
             if let Some(disk) = tier.disk.as_ref().filter(|_| hit_count > 0) {
                 disk.record_hit(entry.get_id().get_key());

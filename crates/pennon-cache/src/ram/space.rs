@@ -226,8 +226,9 @@ impl Space {
 
     /// Evicts the next victim, or moves it if it was hit. Returns it with its queue and hit count,
     /// and whether it was evicted.
-    pub fn process_victim(&mut self) -> Option<(Entry, Queue, u8, bool)> {
-        let (position, address) = self.queues.find_victim(self.get_capacity_bytes())?;
+    pub fn process_victim(&mut self, is_lowest_tier: bool) -> Option<(Entry, Queue, u8, bool)> {
+        let (position, address) =
+            self.queues.find_victim(self.get_capacity_bytes(), is_lowest_tier)?;
         let (entry, queue) = (self.get_entry(address), position.get_queue());
         let hit_count = entry.get_header().hit_count.load(Relaxed);
         let successor = queue.get_successor(hit_count);
@@ -239,6 +240,15 @@ impl Space {
             None => self.remove_entry(&entry),
         }
         Some((entry, queue, hit_count, successor.is_none()))
+    }
+
+    /// Ends the period of the oldest active entry. Returns false if none is left up to `end`.
+    pub fn age_entry(&mut self, end: Position) -> bool {
+        let Some((position, address)) = self.queues.find_oldest_entry(end) else { return false };
+        let entry = self.get_entry(address);
+        let queue = Queue::select_aged_queue(entry.get_header().hit_count.swap(0, Relaxed));
+        self.requeue_entry(&entry, position, queue);
+        true
     }
 
     /// Hides the freed ranges from new readers.

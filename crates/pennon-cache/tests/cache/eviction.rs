@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use pennon_cache::Admission::{Bulk, Normal, Scan, SecondCopy};
+use pennon_cache::Admission::{Active, Bulk, Normal, Optional, Scan, SecondCopy, Unplaced};
 use pennon_cache::{Admission, CacheConfig, Extent, PageCache};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -11,6 +11,9 @@ use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
 use crate::{MIB, count_readable_records, generate_extent, get_key, is_in_ram, wait_until};
+
+/// The RAM above a disk tier keeps fewer of the extents that the disk has evicted.
+const MAX_RAM_EXTENT_COUNT: usize = 100;
 
 /// A cache whose lowest tier holds about 1,200 extents of 10 records.
 struct Tier {
@@ -42,6 +45,10 @@ impl Tier {
             self.cache.insert_with_backpressure(get_key(number), extent, admission).await;
         }
         self.cache.flush().await;
+    }
+
+    async fn read_extents(&self, numbers: Range<u64>) {
+        count_readable_records(&self.cache, &Vec::from_iter(numbers.map(|it| (it, 0)))).await;
     }
 
     /// This does not count as a hit.
@@ -85,6 +92,65 @@ async fn bulk_load_and_its_second_copies_evict_nothing_that_was_read() {
         assert_eq!(tier.count_extents(0..800), 800);
         assert_eq!(tier.count_extents(4800..4900), 100);
     }
+}
+
+#[tokio::test]
+async fn optional_extents_evict_no_second_copy() {
+    for admission in [Scan, Optional, Unplaced] {
+        for tier in Tier::open_both().await {
+            tier.insert_extents(0..1000, SecondCopy).await;
+            for start in (1000..2000).step_by(10) {
+                tier.insert_extents(start..start + 10, admission).await;
+                // Only unplaced extents stay optional if they are read again later.
+                let first_number = if admission == Unplaced { 1000 } else { start };
+                tier.read_extents(first_number..start + 10).await;
+            }
+            assert_eq!(tier.count_extents(0..1000), 1000, "{admission:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn active_extents_outrank_second_copies_until_they_are_idle() {
+    let tier = Tier::open(None).await;
+    tier.insert_extents(0..400, Active).await;
+    tier.read_extents(0..200).await;
+    tier.cache.age_active_extents();
+    tier.insert_extents(1000..3000, SecondCopy).await;
+    assert_eq!((tier.count_extents(0..200), tier.count_extents(200..400)), (200, 0));
+
+    let tier = Tier::open(Some(tempfile::tempdir().unwrap())).await;
+    tier.insert_extents(0..400, Active).await;
+    tier.insert_extents(1000..3000, SecondCopy).await;
+    assert_eq!(tier.count_extents(0..400), 400);
+    tier.cache.age_active_extents();
+    tier.insert_extents(3000..5000, SecondCopy).await;
+    assert!(tier.count_extents(0..400) <= MAX_RAM_EXTENT_COUNT);
+}
+
+#[tokio::test]
+async fn placement_raises_unplaced_extents_and_not_those_of_scans() {
+    for tier in Tier::open_both().await {
+        tier.insert_extents(0..200, Unplaced).await;
+        tier.insert_extents(200..400, Scan).await;
+        (0..400).for_each(|number| tier.cache.mark_placed(get_key(number), Normal));
+        tier.insert_extents(1000..3000, SecondCopy).await;
+        assert_eq!(tier.count_extents(0..200), 200);
+        assert!(tier.count_extents(200..400) <= MAX_RAM_EXTENT_COUNT);
+    }
+}
+
+#[tokio::test]
+async fn repair_evicts_optional_extents_and_no_live_one() {
+    let tier = Tier::open(Some(tempfile::tempdir().unwrap())).await;
+    tier.insert_extents(0..800, SecondCopy).await;
+    tier.insert_extents(800..1000, Optional).await;
+    for number in 1000..2000 {
+        tier.cache.insert_repair(get_key(number), generate_extent(number, 10), Normal).await;
+    }
+    tier.cache.flush().await;
+    assert_eq!((tier.count_extents(0..800), tier.count_extents(1000..1300)), (800, 300));
+    assert!(tier.count_extents(800..1000) <= MAX_RAM_EXTENT_COUNT);
 }
 
 #[tokio::test]

@@ -72,6 +72,20 @@ impl StoredFile {
         range.start / BYTE_EXTENT_BYTES..range.end.div_ceil(BYTE_EXTENT_BYTES)
     }
 
+    fn is_index(&self) -> bool {
+        self.key.contains("/_indices/")
+    }
+
+    /// The class of the byte pages that a read or a write with `admission` caches. No placement
+    /// asks for them, so they outrank second copies only while they are read.
+    pub(super) fn select_admission(&self, admission: Admission) -> Admission {
+        match admission {
+            Admission::Normal if self.is_index() => Admission::Active,
+            Admission::Normal => Admission::Optional,
+            admission => admission,
+        }
+    }
+
     /// Splits the file's contents into its extents.
     pub(super) fn build_extents(&self, data: &Bytes) -> impl Iterator<Item = (ExtentKey, Extent)> {
         Self::get_extent_indexes(&(0..self.size_bytes)).map(|extent_index| {
@@ -149,7 +163,7 @@ impl PageStore {
             async move { Ok(encode_object_size(pages.read_object_info(&key).await?.size_bytes)) }
         };
         let size_key = self.get_object_size_key(table_id, key);
-        let extent = self.cache.get_or_load_recent(size_key, Admission::Normal, read_size).await?;
+        let extent = self.cache.get_or_load_recent(size_key, Admission::Active, read_size).await?;
         Ok(extent.get_data().as_ref().get_u64_le())
     }
 
@@ -172,7 +186,7 @@ impl PageStore {
     pub fn record_object_size(&self, table_id: TableId, key: &str, size_bytes: u64) {
         let size_key = self.get_object_size_key(table_id, key);
         if !self.cache.contains(size_key) {
-            self.cache.insert(size_key, encode_object_size(size_bytes), Admission::Normal);
+            self.cache.insert(size_key, encode_object_size(size_bytes), Admission::Active);
         }
     }
 
@@ -247,7 +261,7 @@ impl PageStore {
         let end = range.end.min(extent_range.end) - extent_range.start;
         // A scan also makes small reads, of footers and narrow columns, whose extents its large reads
         // would promote if they counted as hits. The large reads of an index do count.
-        if options.admission == Admission::Scan && !file.key.contains("/_indices/") {
+        if options.admission == Admission::Scan && !file.is_index() {
             if let Some(extent) = self.cache.get_extent(key).await {
                 return Ok(vec![extent.get_data().slice(start as usize..end as usize)]);
             }
@@ -310,8 +324,8 @@ impl PageStore {
                     Ok(extent)
                 }
             };
-            let kind = LoadKind::Delegated;
-            match self.cache.get_or_load_with_kind(key, kind, options.admission, start_load).await {
+            let (kind, admission) = (LoadKind::Delegated, file.select_admission(options.admission));
+            match self.cache.get_or_load_with_kind(key, kind, admission, start_load).await {
                 Err(error) if error.kind.is_transient() => {}
                 result => return result,
             }
@@ -337,7 +351,11 @@ impl PageStore {
             }
         };
         self.cache
-            .get_or_load(file.get_extent_key(extent_index), options.admission, start_load)
+            .get_or_load(
+                file.get_extent_key(extent_index),
+                file.select_admission(options.admission),
+                start_load,
+            )
             .await
     }
 

@@ -31,6 +31,8 @@ use crate::{
 const REQUEST_BYTES: u64 = Extent::TARGET_BYTES as u64 * 3 / 4;
 /// The same for a reply and its actual size. The other keys are requested again.
 const REPLY_BYTES: u64 = 2 * REQUEST_BYTES;
+/// A repair stops at this share of the capacity, up to which the planner fills a node.
+const MAX_REPAIR_UTILIZATION: f64 = 0.98;
 const MAX_REQUEST_KEY_COUNT: usize = 256;
 const MAX_REQUEST_COUNT_PER_SOURCE: usize = 10;
 /// A node has one request in flight, and answers one, for this much of its memory.
@@ -55,8 +57,8 @@ pub struct CopyOptions {
     pub rank: u32,
     /// Whether the copy goes before all others, and is not paced.
     pub is_urgent: bool,
-    /// The copy is skipped once the node's live bytes reach this share of its capacity.
-    pub max_utilization: Option<f64>,
+    /// Whether the copy is skipped rather than evict a live extent.
+    pub is_repair: bool,
 }
 
 struct QueuedCopy {
@@ -78,13 +80,13 @@ struct SourceQueue {
 }
 
 impl SourceQueue {
-    fn take_batch(&mut self, utilization: f64) -> Batch {
+    fn take_batch(&mut self, has_repair_room: bool) -> Batch {
         let (mut batch, mut size_bytes) = (Batch::new(), 0);
         while size_bytes < REQUEST_BYTES
             && batch.len() < MAX_REQUEST_KEY_COUNT
             && let Some((position, queued)) = self.copies.pop_first()
         {
-            let has_room = queued.options.max_utilization.is_none_or(|max| utilization < max);
+            let has_room = has_repair_room || !queued.options.is_repair;
             if has_room && !queued.errors.is_closed() {
                 size_bytes += queued.copy.estimated_bytes;
                 batch.push((position, queued));
@@ -143,6 +145,10 @@ impl PageStore {
         Err(error!(Unavailable, "cannot copy pages from node {source_id}: {cause}"))
     }
 
+    pub fn has_repair_room(&self) -> bool {
+        self.cache.get_statistics().get_utilization() < MAX_REPAIR_UTILIZATION
+    }
+
     /// The bytes that [`Self::copy_extents`] has received since the node started.
     pub fn get_copied_bytes(&self) -> u64 {
         self.extent_copies.received_bytes.load(Relaxed)
@@ -153,11 +159,11 @@ impl PageStore {
         let ExtentCopies { queues, request_permits, .. } = &self.extent_copies;
         loop {
             let _permit = request_permits.acquire().await;
-            let utilization = self.cache.get_statistics().get_utilization();
+            let has_repair_room = self.has_repair_room();
             let mut batch = {
                 let mut queues = queues.lock();
                 let queue = queues.entry(source_id).or_default();
-                let batch = queue.take_batch(utilization);
+                let batch = queue.take_batch(has_repair_room);
                 if batch.is_empty() {
                     queue.task_count -= 1;
                     queues.retain(|_, queue| queue.task_count > 0);
@@ -195,8 +201,12 @@ impl PageStore {
         for (key, extent) in extents {
             let Some(queued) = copies.find(|queued| queued.copy.key == key) else { break };
             // The shard may have left this node.
-            if !queued.errors.is_closed() {
+            if queued.errors.is_closed() {
+                continue;
+            } else if !queued.options.is_repair {
                 self.cache.insert_copy(key, extent, queued.copy.admission).await;
+            } else if self.has_repair_room() {
+                self.cache.insert_repair(key, extent, queued.copy.admission).await;
             }
         }
         self.extent_copies.received_bytes.fetch_add(size_bytes, Relaxed);
@@ -260,21 +270,21 @@ mod tests {
         let (errors, _receiver) = mpsc::channel(1);
         let (closed_errors, mut queue) = (mpsc::channel(1).0, SourceQueue::default());
         let copies = [
-            (1, 1000, None, &errors),
-            (2, REQUEST_BYTES, None, &errors),
-            (3, 1000, Some(0.97), &errors),
-            (4, 1000, None, &closed_errors),
-            (5, 1000, None, &errors),
+            (1, 1000, false, &errors),
+            (2, REQUEST_BYTES, false, &errors),
+            (3, 1000, true, &errors),
+            (4, 1000, false, &closed_errors),
+            (5, 1000, false, &errors),
         ];
-        for (rank, estimated_bytes, max_utilization, errors) in copies {
+        for (rank, estimated_bytes, is_repair, errors) in copies {
             let (key, admission) = (ExtentKey(rank.into()), Admission::Normal);
-            let options = CopyOptions { rank, is_urgent: false, max_utilization };
+            let options = CopyOptions { rank, is_urgent: false, is_repair };
             let copy = ExtentCopy { key, estimated_bytes, admission };
             let queued = QueuedCopy { copy, options, errors: errors.clone() };
             queue.copies.insert((Reverse((false, rank)), 0), queued);
         }
         let mut take_keys =
-            || Vec::from_iter(queue.take_batch(0.98).iter().map(|it| it.1.copy.key.0));
+            || Vec::from_iter(queue.take_batch(false).iter().map(|it| it.1.copy.key.0));
         assert_eq!([take_keys(), take_keys(), take_keys()], [vec![5, 2], vec![1], vec![]]);
     }
 }

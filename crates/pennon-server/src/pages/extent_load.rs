@@ -96,13 +96,33 @@ impl PageStore {
         let is_second_copy = !self.is_primary(&replicas)
             && self.cluster.is_second_copy(source.table_id, first_row_id, self.cluster.info.id);
         let admission = match options.admission {
-            Admission::Trial | Admission::Normal | Admission::Protected if is_second_copy => {
-                Admission::SecondCopy
+            admission @ (Admission::Scan | Admission::Bulk) => admission,
+            _ if self.is_placed_elsewhere(source.table_id, pages, extent_index) => {
+                Admission::Unplaced
             }
+            _ if is_second_copy => Admission::SecondCopy,
             admission => admission,
         };
         let (page_store, source, pages) = (self.clone(), source.clone(), pages.clone());
         ExtentLoad { page_store, source, pages, extent, replicas, options, admission }
+    }
+
+    /// Whether every shard of an extent has replicas, and this node holds none of them.
+    fn is_placed_elsewhere(
+        &self,
+        table_id: TableId,
+        pages: &FragmentPages,
+        extent_index: u32,
+    ) -> bool {
+        let placement =
+            self.cluster.catalog.read_metadata(|it| it.placements.get(&table_id).cloned());
+        placement.is_some_and(|placement| {
+            let shards = ExtentShards::from_index(&placement, pages, extent_index);
+            shards.runs.iter().all(|run| {
+                !placement.get_replicas(run.0).is_empty()
+                    && !placement.is_holder(run.0, self.cluster.info.id)
+            })
+        })
     }
 
     /// Answers [`method::LOAD_ROW_EXTENT`]. `schemas` are those of the request's definition.
@@ -185,7 +205,7 @@ struct ExtentLoad {
     extent: RowExtent,
     replicas: Vec<NodeId>,
     options: LoadOptions,
-    /// That of `options`, unless this node holds a second copy.
+    /// That of `options`, unless this node holds a second copy or none.
     admission: Admission,
 }
 

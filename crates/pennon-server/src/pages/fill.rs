@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::{OptionFuture, join_all};
 use pennon_cache::{Admission, Extent, ExtentKey};
-use pennon_core::{DataFile, NodeId, Result, TableId, encoding::take_value, error};
+use pennon_core::{
+    DataFile, NodeId, Result, TableId, encoding::take_value, error, stored_format::FormatVersion,
+};
 use pennon_rows::EncodedRows;
 use pennon_transport::encode_message;
 
@@ -85,6 +87,8 @@ impl PageStore {
         if node_ids.is_empty() {
             node_ids.push(self.cluster.info.id);
         }
+        // Otherwise a repair copies a failed fill from this node.
+        let needs_retry = !node_ids.contains(&self.cluster.info.id);
         let destinations = node_ids.into_iter().map(|node_id| {
             let admission = match self.cluster.is_second_copy(table_id, None, node_id) {
                 true => Admission::SecondCopy,
@@ -93,8 +97,11 @@ impl PageStore {
             (node_id, admission)
         });
         if is_bulk {
-            let fills =
-                destinations.map(|(id, admission)| self.send_extents(id, &extents, admission));
+            let fills = destinations.map(async |(node_id, admission)| {
+                if !self.send_extents(node_id, &extents, admission).await && needs_retry {
+                    self.retry_fill(node_id, &extents, admission).await;
+                }
+            });
             return tokio::join!(upload, join_all(fills)).0;
         }
         let (mut groups, mut local_fill) = (Vec::new(), None);
@@ -107,7 +114,9 @@ impl PageStore {
             let send = move |extents: Vec<(_, Extent)>| async move {
                 let sizes = extents.iter().map(|(_, extent)| extent.get_data().len());
                 let _memory = pages.runtime.memory.track(sizes.sum());
-                pages.send_message(node_id, &extents, admission).await;
+                if !pages.send_message(node_id, &extents, admission).await && needs_retry {
+                    pages.retry_fill(node_id, &extents, admission).await;
+                }
             };
             groups.push((
                 node_id,
@@ -165,6 +174,10 @@ impl PageStore {
 
     /// Caches the contents of a file on the owners of its extents. It is best effort.
     pub async fn fill_stored_file(&self, file: &StoredFile, data: Bytes, admission: Admission) {
+        let admission = match self.cluster.catalog.has_cluster_version(FormatVersion::V7) {
+            true => file.select_admission(admission),
+            false => admission,
+        };
         let mut extents_by_owner = BTreeMap::<NodeId, Vec<_>>::new();
         for (key, extent) in file.build_extents(&data) {
             extents_by_owner.entry(self.find_extent_owner(key)).or_default().push((key, extent));
@@ -189,20 +202,23 @@ impl PageStore {
         }
     }
 
+    /// Returns whether the node has confirmed all `extents`.
     pub(super) async fn send_extents(
         &self,
         node_id: NodeId,
         extents: &[(ExtentKey, Extent)],
         admission: Admission,
-    ) {
+    ) -> bool {
         if node_id == self.cluster.info.id {
-            return self.insert_extents(extents, admission).await;
+            self.insert_extents(extents, admission).await;
+            return true;
         }
         for chunk in extents.chunks(MAX_FILL_EXTENT_COUNT) {
             if !self.send_message(node_id, chunk, admission).await {
-                return;
+                return false;
             }
         }
+        true
     }
 
     /// Returns whether the peer has answered.

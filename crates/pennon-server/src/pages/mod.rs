@@ -10,6 +10,7 @@ mod extent_copies;
 mod extent_load;
 mod fill;
 mod fill_groups;
+mod fill_retries;
 mod key_pages;
 mod key_slices;
 mod large_values;
@@ -65,6 +66,7 @@ pub struct PageStore {
     pub copy_pacer: copy_pacer::CopyPacer,
     extent_copies: extent_copies::ExtentCopies,
     fill_groups: fill_groups::FillGroups,
+    fill_retries: fill_retries::FillRetries,
     staged_files: distribution::StagedFiles,
     incomplete_extents: partial_extents::IncompleteExtents,
     slicing_locks: key_slices::SlicingLocks,
@@ -106,6 +108,7 @@ impl PageStore {
             store,
             cache,
             fill_groups,
+            fill_retries: Default::default(),
             staged_files: Default::default(),
             incomplete_extents: Default::default(),
             slicing_locks: Default::default(),

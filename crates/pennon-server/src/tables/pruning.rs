@@ -4,9 +4,12 @@
 //! index changes, and peers and a restarted node can still use the extent. A read of an empty record
 //! is a miss. See journal/compaction.md.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
-use pennon_cache::{Extent, ExtentKey};
+use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_index::RowIndex;
 
 use super::{SharedRowIndex, Table, TableRegistry, compacted_pages::PageMover};
@@ -60,7 +63,7 @@ impl TableRegistry {
 
 impl PageMover {
     /// Keeps the replaced rows of a compacted source. Until a pin reads them, they are evicted before
-    /// the live rows.
+    /// the live rows, and before second copies if no read has pinned an old version of the table.
     pub async fn prune_source(&self, pages: &FragmentPages) {
         self.prune_fragment(pages, false).await;
     }
@@ -95,7 +98,10 @@ impl PageMover {
                 cache.remove(key);
                 continue;
             }
-            let admission = self.select_admission(pages, extent_index, is_live);
+            let admission = match is_live || self.table.was_pinned.load(Relaxed) {
+                true => self.select_admission(pages, extent_index, is_live),
+                false => Admission::Optional,
+            };
             let unread_count = offsets.len() - read_offsets.len();
             let prune = |it: Option<_>| prune_extent(it?, offsets.clone(), &read_offsets, divisor);
             if unread_count * divisor >= offsets.len()

@@ -65,6 +65,8 @@ pub struct Table {
     pub(crate) refused_fetch_count: AtomicU64,
     /// The fetches with a row in neither tier.
     pub(crate) miss_count: AtomicU64,
+    /// Whether a read on this node has pinned a version below the head.
+    pub(super) was_pinned: AtomicBool,
     /// The lowest version that a read has pinned since [`Self::take_pin_age`], below the head.
     pub(super) lowest_pin: AtomicU64,
     /// A purge has given up the earlier versions. Only a read below the head loads it.
@@ -109,6 +111,7 @@ impl Table {
             fetch_samples: OnceLock::new(),
             refused_fetch_count: AtomicU64::new(0),
             miss_count: AtomicU64::new(0),
+            was_pinned: false.into(),
             lowest_pin: AtomicU64::new(u64::MAX),
             first_version: AtomicU64::new(0),
             is_warm: AtomicBool::new(false),
@@ -225,6 +228,7 @@ impl Table {
         if self.lowest_pin.load(Ordering::Relaxed) == u64::MAX {
             return Duration::ZERO;
         }
+        self.was_pinned.store(true, Ordering::Relaxed);
         let version = Version(self.lowest_pin.swap(u64::MAX, Ordering::Relaxed));
         self.read_history(|history| {
             if version < history.get_oldest_version() {

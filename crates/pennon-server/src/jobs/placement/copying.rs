@@ -35,8 +35,6 @@ pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// up to three levels of a split extent.
 const MAX_PASS_COUNT: usize = 5;
 const PARTIAL_COPY_CONCURRENCY: usize = 4;
-/// A repair stops at this share of the node's capacity, so that it evicts nothing.
-pub const MAX_REPAIR_UTILIZATION: f64 = 0.97;
 
 pub struct TableCopy<'a> {
     pub placer: &'a Placer,
@@ -101,7 +99,7 @@ impl TableCopy<'_> {
         self.plan_pass(&list_head_pages(self.table), requested_keys)
     }
 
-    /// `None` if no extent is missing.
+    /// `None` if no extent is missing. The cached ones count as placed from now on.
     fn plan_pass(
         &self,
         fragments: &[FragmentPages],
@@ -117,6 +115,7 @@ impl TableCopy<'_> {
         let mut source_shards = BTreeSet::new();
         for (pages, extent) in iter_shard_extents(fragments, &placement, &shards) {
             let key = extent.extent.get_key();
+            cache.mark_placed(key, select_admission(extent.is_second_copy(&placement, own_id)));
             if !extent.has_several_shards() {
                 for part in ShardExtent::new(pages, extent).list_missing_parts(cache) {
                     missing_extents.entry(part.shard_index).or_default().push(part);
@@ -146,7 +145,7 @@ impl TableCopy<'_> {
         }
         let copy_rows = async |index: usize| {
             let ((pages, extent), page_store) = (&pass.partial_extents[index], &self.placer.pages);
-            if !(self.is_warming || self.placer.has_room(MAX_REPAIR_UTILIZATION)) {
+            if !(self.is_warming || page_store.has_repair_room()) {
                 return Ok(false);
             }
             let copy = page_store.copy_shard_rows(&pass.placement, pages, extent);
@@ -175,7 +174,7 @@ impl TableCopy<'_> {
             is_urgent: self.is_warming
                 && placement.iter_holders(shard_index).count() >= HOT_COPY_COUNT
                 && metadata.unreachable_nodes.is_empty(),
-            max_utilization: (!self.is_warming).then_some(MAX_REPAIR_UTILIZATION),
+            is_repair: !self.is_warming,
         };
         let final_admission = select_admission(placement.is_second_copy(shard_index, own_id));
         // A copy that replaces a lost one must not evict the only copy of another shard.

@@ -56,10 +56,6 @@ impl Placer {
     fn measure_cache(&self) -> (u64, u64) {
         self.pages.cache.get_statistics().get_larger_tier_bytes()
     }
-
-    fn has_room(&self, max_utilization: f64) -> bool {
-        self.pages.cache.get_statistics().get_utilization() < max_utilization
-    }
 }
 
 /// The shards that `node_id` serves or warms.

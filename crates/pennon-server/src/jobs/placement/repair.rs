@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::{
     Placer,
-    copying::{MAX_REPAIR_UTILIZATION, TableCopy},
+    copying::TableCopy,
     extents::{list_head_pages, remove_other_shards},
     list_placed_shards,
 };
@@ -61,7 +61,7 @@ async fn repair_tables(
             });
             remove_other_shards(&placer.pages, &fragments, &placement, &shards);
         }
-        if !table.is_warm.load(Ordering::Relaxed) || !placer.has_room(MAX_REPAIR_UTILIZATION) {
+        if !table.is_warm.load(Ordering::Relaxed) || !placer.pages.has_repair_room() {
             continue;
         }
         let copy = TableCopy {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pennon_cache::ExtentKey;
 use pennon_core::{ClusterMetadata, NodeId, Result, TableHistory, TableId, TableState, Version};
 
-use super::{Placer, copying::MAX_REPAIR_UTILIZATION, coverage::compute_percent};
+use super::{Placer, coverage::compute_percent};
 use crate::{
     jobs::compaction::find_next_merge_time_ms,
     pages::{CopyOptions, ExtentCopy, MIN_CACHED_RUN_ROW_COUNT, RowSource, select_admission},
@@ -87,9 +87,8 @@ pub(super) async fn check_tables(
     let recovery_epoch = cluster.catalog.get_recovery_epoch();
     let histories = cluster.catalog.list_small_table_heads(table_ids.to_vec()).await?;
     let heads = Vec::from_iter(histories.iter().map(|history| history.get_head().clone()));
-    let (metadata, has_room) =
-        (cluster.catalog.get_metadata(), placer.has_room(MAX_REPAIR_UTILIZATION));
-    let mut missing_extents = BTreeMap::<NodeId, Vec<(TableId, ExtentCopy)>>::new();
+    let (metadata, has_room) = (cluster.catalog.get_metadata(), placer.pages.has_repair_room());
+    let mut missing_extents = BTreeMap::<(bool, NodeId), Vec<(TableId, ExtentCopy)>>::new();
     let sources = placer.tables.create_row_sources(&heads);
     for (head, source) in heads.iter().zip(&sources) {
         let table_id = head.table_id;
@@ -105,16 +104,17 @@ pub(super) async fn check_tables(
             if !cache.contains(key) && (has_room || is_warming) {
                 for node_id in peer_ids.clone() {
                     let extent = (table_id, ExtentCopy { key, estimated_bytes, admission });
-                    missing_extents.entry(*node_id).or_default().push(extent);
+                    missing_extents.entry((!is_warming, *node_id)).or_default().push(extent);
                 }
             }
         }
     }
     let mut incomplete_ids = BTreeSet::new();
-    for (node_id, extents) in missing_extents {
+    for ((is_repair, node_id), extents) in missing_extents {
         let extents = extents.into_iter().filter(|(_, extent)| !cache.contains(extent.key));
         let (table_ids, extents): (Vec<_>, Vec<_>) = extents.unzip();
-        if placer.pages.copy_extents(node_id, &extents, CopyOptions::default()).await.is_err() {
+        let options = CopyOptions { is_repair, ..CopyOptions::default() };
+        if placer.pages.copy_extents(node_id, &extents, options).await.is_err() {
             incomplete_ids.extend(table_ids);
         }
     }
