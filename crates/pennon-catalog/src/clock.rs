@@ -257,7 +257,9 @@ impl CatalogClock {
         state.max_shared_offset_ms = max_offset_ms.or(state.max_shared_offset_ms);
         let max_time_ms =
             state.max_shared_offset_ms.map(|it| state.elapsed_ms + it + MAX_LEADER_GAIN_MS);
-        let max_time_ms = max_time_ms.map(|it| it.max(state.committed_time_ms));
+        // Until a majority has sent estimates in this term, any part of the local one may be a gain.
+        let max_time_ms = max_time_ms.or(state.confirmed_time_ms);
+        let max_time_ms = max_time_ms.max(Some(state.committed_time_ms).filter(|it| *it > 0));
         max_time_ms.map_or(time_ms, |max_time_ms| time_ms.min(max_time_ms)) as u64
     }
 

@@ -60,6 +60,16 @@ pub struct Backfill {
     pub visible_at_ms: Option<u64>,
 }
 
+/// The error of a write that omits columns, and was in flight during the backfill at `version`.
+pub fn build_backfill_conflict(version: Version) -> Error {
+    Error::from_conflict(
+        Conflict { winning_version: version, key: None, row_id: None },
+        format!(
+            "version {version} changed the columns and their values while this write, which omits columns, was in flight"
+        ),
+    )
+}
+
 impl TableHistory {
     pub fn new(state: TableState) -> Self {
         Self {
@@ -308,13 +318,7 @@ impl TableHistory {
     pub fn check_backfills(&self, sent_at_ms: u64) -> Result<()> {
         let is_concurrent = |it: &Backfill| it.visible_at_ms.is_none_or(|ms| ms >= sent_at_ms);
         let backfill = self.last_backfill.filter(is_concurrent);
-        let Some(Backfill { version, .. }) = backfill else { return Ok(()) };
-        Err(Error::from_conflict(
-            Conflict { winning_version: version, key: None, row_id: None },
-            format!(
-                "version {version} changed the columns and their values while this write, which omits columns, was in flight"
-            ),
-        ))
+        backfill.map_or(Ok(()), |backfill| Err(build_backfill_conflict(backfill.version)))
     }
 
     /// The held relocations with a version above `version`, oldest first.

@@ -183,6 +183,17 @@ async fn jumps_of_the_leader_move_no_tick_while_one_voter_is_down() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn new_leader_shares_no_gain_while_its_followers_have_no_estimate() {
+    let harness = Harness::start(&[2, 3], 0, 0);
+    harness.clock.lock_state().elapsed_ms += 15_000;
+    let wall_time_ms = harness.get_true_time_ms() as u64;
+    assert_eq!(harness.clock.get_shared_time_ms(), wall_time_ms);
+    let request = async |_| Ok(ClockReading { wall_time_ms, estimate_ms: None });
+    harness.clock.sample_voter(NodeId(2), request).await.unwrap();
+    assert_eq!(harness.clock.get_shared_time_ms(), wall_time_ms);
+}
+
+#[tokio::test(start_paused = true)]
 async fn stepping_wall_clock_neither_stops_the_time_nor_holds_commits() {
     for step_ms in [-10_000, 10_000] {
         // Voter 3 is down.

@@ -84,6 +84,7 @@ impl<'a> Write<'a> {
     ) -> Result<Self> {
         let table = writer.tables.open_table(options.table_id).in_stage(Stage::Index).await?;
         let version = options.base_version.unwrap_or(Version::FIRST);
+        transaction.record_arrival(&table);
         writer.tables.wait_for_version(&table, version).await?;
         Ok(Self {
             writer,
@@ -168,10 +169,15 @@ impl<'a> Write<'a> {
         self.writer.tables.check_conflicts(&self.table, base_version, keys, row_ids).await
     }
 
-    /// Fails if the catalog is certain to reject the write because of a backfill.
+    /// Fails if a backfill has followed the write's arrival, which no clock decides, or if the catalog
+    /// is certain to reject the write because of one that has followed the creation of its id.
     pub async fn check_backfills(&self) -> Result<()> {
         if !self.may_omit_columns {
             return Ok(());
+        }
+        let later_version = self.transaction.find_later_backfill(&self.table);
+        if let Some(version) = later_version.filter(|it| Some(*it) > self.options.base_version) {
+            return Err(pennon_core::build_backfill_conflict(version));
         }
         let started_at_ms = self.transaction.started_at_ms;
         let backfill = self.table.read_history(TableHistory::get_last_backfill);

@@ -1,6 +1,6 @@
 //! The entry points of a write to an existing table, and the choice of the node that commits it.
 
-use std::{fmt::Display, pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, fmt::Display, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, TryFutureExt};
@@ -21,6 +21,9 @@ use crate::{
     cluster::peers::method,
     runtime::{InStage, MemoryClass, RequestKind, RequestTrace, Stage},
 };
+
+/// An upload that takes longer opens its table, so that the node sees a backfill during the rest.
+const SLOW_UPLOAD_DELAY: Duration = Duration::from_millis(10);
 
 /// Longer than the wait for keys, which this node would bypass by making the write itself. The call
 /// ends within seconds if the primary or the connection is silent.
@@ -75,6 +78,7 @@ pub async fn write_rows(
             caller,
             Some(options.table_id),
         );
+        writer.tables.read_table(options.table_id, |table| transaction.record_arrival(table));
         let mut forwarder = Forwarder::new(&writer, &transaction);
         if destination == Destination::Primary
             && let Some(outcome) = forwarder.forward_write(&request).boxed().await
@@ -147,9 +151,23 @@ pub async fn write_stream<E: Display>(
 ) -> Result<CommitResult> {
     let table_id = options.table_id;
     transaction.set_operation(mode.get_name());
-    let receive_first_segment = async {
+    writer.tables.read_table(table_id, |table| transaction.record_arrival(table));
+    let receive_input = async {
         let mut input = writer.open_input(chunks).await?;
         input.receive_segment().await.map(|_| input)
+    };
+    let follow_table = async {
+        tokio::time::sleep(SLOW_UPLOAD_DELAY).await;
+        let table = writer.tables.open_table(table_id).await;
+        table.iter().for_each(|table| transaction.record_arrival(table));
+        std::future::pending::<Infallible>().await
+    };
+    let receive_first_segment = async {
+        tokio::select! {
+            biased;
+            input = receive_input => input,
+            never = follow_table.boxed() => match never {},
+        }
     };
     let input = match transaction.supervise(receive_first_segment).await {
         Ok(input) => input,
@@ -157,7 +175,10 @@ pub async fn write_stream<E: Display>(
     };
     let mut forwarder = Forwarder::new(writer, transaction);
     let segment = input.get_only_segment().filter(|it| it.get_size_bytes() <= MAX_FORWARDED_BYTES);
+    // The primary would not know that the write has arrived before a backfill.
+    let backfill = writer.tables.read_table(table_id, |it| transaction.find_later_backfill(it));
     if let Some(segment) = segment.filter(|_| destination == Destination::Primary)
+        && backfill.flatten().is_none()
         && let Some(outcome) = forwarder.forward_segment(options, mode, segment).await?
     {
         return outcome;

@@ -11,7 +11,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -22,11 +22,11 @@ use parking_lot::Mutex;
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{
     CommitRequest, CommitResult, Error, ErrorKind, RequestDigest, Result, TableId, TransactionId,
-    ensure, error,
+    Version, ensure, error,
 };
 
 use super::{Caller, input::Input};
-use crate::runtime::catch_panic;
+use crate::{runtime::catch_panic, tables::Table};
 
 /// An id is renewed at this fraction of its lifetime, as a divisor. The rest covers an election.
 const RENEWAL_AGE_DIVISOR: u64 = 3;
@@ -58,6 +58,8 @@ pub struct Transaction {
     id: TransactionId,
     /// The time of `id`, or of the arrival at this node if a wrong clock has made `id` newer.
     pub(super) started_at_ms: u64,
+    /// The table's head on this node at the arrival, or when the node first opened it afterwards.
+    arrival_version: OnceLock<Version>,
     digest: SharedDigest,
     may_have_landed: AtomicBool,
     caller: Caller,
@@ -80,6 +82,7 @@ impl Transaction {
             catalog: catalog.clone(),
             id,
             started_at_ms: id.get_timestamp_ms().min(catalog.get_time_ms()),
+            arrival_version: OnceLock::new(),
             digest: SharedDigest::default(),
             may_have_landed: false.into(),
             caller,
@@ -88,6 +91,17 @@ impl Transaction {
             has_started_attempt: false.into(),
             is_submitted: Arc::default(),
         }
+    }
+
+    /// Only the first call has an effect.
+    pub(super) fn record_arrival(&self, table: &Table) {
+        self.arrival_version.get_or_init(|| table.get_version().max(Version::FIRST));
+    }
+
+    /// The version of the last backfill, if this node has applied it since the arrival.
+    pub(super) fn find_later_backfill(&self, table: &Table) -> Option<Version> {
+        let version = table.read_history(|history| history.get_last_backfill())?.version;
+        (version > *self.arrival_version.get()?).then_some(version)
     }
 
     pub(super) fn get_caller(&self) -> &Caller {
