@@ -476,7 +476,10 @@ impl CatalogClient {
         &self,
         table_ids: Vec<TableId>,
     ) -> Result<Vec<TableHistory>> {
-        send_query!(self, SmallTableHeads { table_ids })
+        let histories = send_query!(self, SmallTableHeads { table_ids })?;
+        let mut last_commit = self.shared.sessions.replica.last_commit.lock();
+        histories.iter().for_each(|history| last_commit.record_head(history.get_head()));
+        Ok(histories)
     }
 
     /// See [`Query::ChangedTables`].

@@ -1,9 +1,11 @@
-//! Finding commits that this node has applied and that a forced admission has lost.
+//! Finding commits that this node has applied and that the catalog has lost.
 
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
-use pennon_core::{Error, ErrorKind, Result, error};
+use pennon_core::{
+    Delta, Error, ErrorKind, Result, TableId, TableState, TransactionId, Version, error,
+};
 use pennon_proto::catalog::{Query, QueryResult, method};
 use pennon_transport::Channel;
 
@@ -11,6 +13,33 @@ use crate::replica::Replica;
 
 const MAX_CONCURRENT_QUERY_COUNT: usize = 16;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The newest commit that this node has seen. A log that has it also has all earlier ones, so each
+/// session starts with a check of it alone.
+#[derive(Default)]
+pub(crate) struct LastCommit {
+    timestamp_ms: u64,
+    pub commit: Option<(TableId, Version, TransactionId)>,
+}
+
+impl LastCommit {
+    pub fn record_delta(&mut self, delta: &Delta) {
+        self.record_commit(
+            delta.timestamp_ms,
+            (delta.table_id, delta.version, delta.transaction_id),
+        )
+    }
+
+    pub fn record_head(&mut self, head: &TableState) {
+        self.record_commit(head.timestamp_ms, (head.table_id, head.version, head.transaction_id))
+    }
+
+    fn record_commit(&mut self, timestamp_ms: u64, commit: (TableId, Version, TransactionId)) {
+        if timestamp_ms >= self.timestamp_ms && commit.1 >= Version::FIRST {
+            *self = Self { timestamp_ms, commit: Some(commit) };
+        }
+    }
+}
 
 /// Returns the reason why this node must stop, if `leader` lacks the head of a subscribed table.
 pub(crate) async fn find_lost_commit(replica: &Replica, leader: &Channel) -> Result<Option<Error>> {

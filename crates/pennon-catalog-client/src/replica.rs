@@ -11,10 +11,10 @@ use pennon_core::{
     ClusterMetadata, Delta, HistoryAssembler, Result, TableHistory, TableId, TransactionId,
     Version, ensure,
 };
-use pennon_proto::catalog::{FeedEvent, MetadataChange};
+use pennon_proto::catalog::{ChangeSubscriptions, FeedEvent, MetadataChange};
 use tokio::sync::{oneshot, watch};
 
-use crate::{FeedSink, placement_log::PlacementLog, session::Session};
+use crate::{FeedSink, lost_commits::LastCommit, placement_log::PlacementLog, session::Session};
 
 enum Subscription {
     /// The sink gets the history once the feed has brought it up to the head.
@@ -62,13 +62,14 @@ pub(crate) struct Replica {
     pub metadata_sender: watch::Sender<Arc<ClusterMetadata>>,
     /// It gets each change before `metadata` does.
     pub placement_log: Mutex<PlacementLog>,
+    pub last_commit: Mutex<LastCommit>,
 }
 
 impl Replica {
     pub fn new(sink: Arc<dyn FeedSink>) -> Self {
-        let (state, metadata, metadata_sender) = Default::default();
+        let (state, metadata, metadata_sender, last_commit) = Default::default();
         let placement_log = Mutex::new(PlacementLog::new(u64::MAX));
-        Self { sink, state, metadata, metadata_sender, placement_log }
+        Self { sink, state, metadata, metadata_sender, placement_log, last_commit }
     }
 
     pub fn get_metadata_version(&self) -> Option<u64> {
@@ -105,7 +106,12 @@ impl Replica {
                 }
             }
         }
-        let renewal_count = session.change_subscriptions(added_tables, Vec::new(), renewed_tables);
+        let renewal_count = session.change_subscriptions(ChangeSubscriptions {
+            added_tables,
+            renewed_tables,
+            last_commit: self.last_commit.lock().commit,
+            ..session.build_empty_change()
+        });
         change_counts.into_iter().for_each(|change_count| *change_count = renewal_count);
         (state.session, state.assembler) = (Some(session.clone()), HistoryAssembler::default());
     }
@@ -125,7 +131,11 @@ impl Replica {
         }
         let subscription = tables.entry(table_id).or_insert_with(|| {
             let change_count = session.as_ref().map_or(0, |session| {
-                session.change_subscriptions(vec![(table_id, version)], Vec::new(), Vec::new())
+                let added_tables = vec![(table_id, version)];
+                session.change_subscriptions(ChangeSubscriptions {
+                    added_tables,
+                    ..session.build_empty_change()
+                })
             });
             Subscription::CatchingUp { history, waiters: Vec::new(), change_count }
         });
@@ -142,7 +152,11 @@ impl Replica {
             return;
         }
         if let (Some(_), Some(session)) = (state.tables.remove(&table_id), &state.session) {
-            session.change_subscriptions(Vec::new(), vec![table_id], Vec::new());
+            let removed_tables = vec![table_id];
+            session.change_subscriptions(ChangeSubscriptions {
+                removed_tables,
+                ..session.build_empty_change()
+            });
         }
     }
 
@@ -168,6 +182,7 @@ impl Replica {
                 self.publish_metadata(metadata);
             }
             FeedEvent::Delta(delta) => {
+                self.last_commit.lock().record_delta(&delta);
                 let subscription = state.tables.get_mut(&delta.table_id);
                 if !matches!(subscription, Some(Subscription::Installed { .. })) {
                     self.sink.record_change(delta.table_id, Some(&delta));
@@ -202,6 +217,7 @@ impl Replica {
                 }
             }
             FeedEvent::TableChanged(table_id, delta) => {
+                delta.iter().for_each(|delta| self.last_commit.lock().record_delta(delta));
                 self.sink.record_change(table_id, delta.as_deref())
             }
             FeedEvent::DropTable(table_id) => {
@@ -225,6 +241,7 @@ impl Replica {
         let head = history.get_head();
         let installed =
             Subscription::Installed { version: head.version, transaction_id: head.transaction_id };
+        self.last_commit.lock().record_head(head);
         self.sink.install_table(history);
         if let Subscription::CatchingUp { waiters, .. } = std::mem::replace(subscription, installed)
         {

@@ -14,7 +14,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use pennon_core::{CacheNodeInfo, Error, ErrorKind, Result, TableId, Version, error};
+use pennon_core::{CacheNodeInfo, Error, ErrorKind, Result, error};
 use pennon_proto::catalog::{
     BarrierReply, ChangeSubscriptions, Clock, ClusterIdentity, FeedBatch, Heartbeat,
     HeartbeatReply, LoadReport, SessionId, SessionPosition, TimeEstimate, method,
@@ -70,22 +70,22 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    /// Queues the request before it returns. The feed carries the answer. The caller holds the
-    /// lock of the subscriptions. Returns the request's `change_count`.
-    pub fn change_subscriptions(
-        &self,
-        added_tables: Vec<(TableId, Version)>,
-        removed_tables: Vec<TableId>,
-        renewed_tables: Vec<(TableId, Version)>,
-    ) -> u64 {
-        let change_count = self.change_count.load(Ordering::Acquire);
-        let request = ChangeSubscriptions {
+    /// The caller holds the lock of the subscriptions until [`Self::change_subscriptions`] returns.
+    pub fn build_empty_change(&self) -> ChangeSubscriptions {
+        ChangeSubscriptions {
             session_id: self.id,
-            change_count,
-            added_tables,
-            removed_tables,
-            renewed_tables,
-        };
+            change_count: self.change_count.load(Ordering::Acquire),
+            added_tables: Vec::new(),
+            removed_tables: Vec::new(),
+            renewed_tables: Vec::new(),
+            last_commit: None,
+        }
+    }
+
+    /// Queues the request before it returns. The feed carries the answer. Returns the request's
+    /// `change_count`.
+    pub fn change_subscriptions(&self, request: ChangeSubscriptions) -> u64 {
+        let change_count = request.change_count;
         let reply = encode_message(&request)
             .and_then(|body| self.connection.send(method::CHANGE_SUBSCRIPTIONS, body));
         // A failure ends the session. If it has ended, the next session renews the subscriptions.
@@ -243,6 +243,7 @@ impl SessionManager {
             let recovery_epoch = leader.cluster.recovery_epoch;
             if recovery_epoch != self.recovery_epoch.load(Ordering::Relaxed) {
                 self.replica.forget_metadata_version();
+                *self.replica.last_commit.lock() = Default::default();
                 match find_lost_commit(&self.replica, &leader.channel).await {
                     Ok(None) => self.recovery_epoch.store(recovery_epoch, Ordering::Relaxed),
                     Ok(Some(cause)) => return Err(cause),
@@ -255,8 +256,12 @@ impl SessionManager {
             }
             let retry_at = Instant::now() + RETRY_DELAY;
             let Err(cause) = self.run_session(&leader).await;
-            // The cluster has another node with this id, or has finalized an upgrade past this release.
-            if matches!(cause.kind, ErrorKind::AlreadyExists | ErrorKind::Unsupported) {
+            // The cluster has another node with this id, has finalized an upgrade past this release,
+            // or has lost a commit that this node has seen.
+            if matches!(
+                cause.kind,
+                ErrorKind::AlreadyExists | ErrorKind::Unsupported | ErrorKind::Conflict
+            ) {
                 return Err(cause);
             }
             self.close_session(cause);

@@ -2,6 +2,7 @@
 //! push for each subscriber of its table.
 
 use std::{
+    cmp::Ordering,
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, Weak},
     time::Duration,
@@ -10,8 +11,8 @@ use std::{
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use pennon_core::{
-    ClusterMetadata, HistoryPart, MAX_HISTORY_PART_BYTES, NodeId, Result, TableId, Version, ensure,
-    error,
+    ClusterMetadata, HistoryPart, MAX_HISTORY_PART_BYTES, NodeId, Result, TableId, TransactionId,
+    Version, ensure, error,
 };
 use pennon_proto::catalog::{
     ChangeSubscriptions, FeedBatch, FeedEvent, MetadataChange, SessionId, SessionPosition,
@@ -232,6 +233,9 @@ impl Feed {
         outdated_ids: &OutdatedIds,
     ) -> Result<()> {
         let id = request.session_id;
+        if let Some((table_id, version, transaction_id)) = request.last_commit {
+            check_seen_commit(state, table_id, version, transaction_id)?;
+        }
         let feed = &mut *self.sessions.lock();
         feed.check_change_count(id, request.change_count)?.change_count += 1;
         for table_id in request.removed_tables {
@@ -455,6 +459,36 @@ impl Feed {
     }
 }
 
+/// Fails if the log lacks a commit that a node has seen, as after a rollback of most voters' disks.
+/// A commit that is no longer in memory, or whose table was removed, passes.
+fn check_seen_commit(
+    state: &CatalogState,
+    table_id: TableId,
+    version: Version,
+    transaction_id: TransactionId,
+) -> Result<()> {
+    let is_lost =
+        state.get_table(table_id).map_or(table_id >= state.get_next_table_id(), |table| {
+            let (history, head) = (&table.history, table.history.get_head());
+            match version.cmp(&head.version) {
+                Ordering::Greater => true,
+                Ordering::Equal => head.transaction_id != transaction_id,
+                Ordering::Less => {
+                    history.get_delta(version).is_some_and(|it| it.transaction_id != transaction_id)
+                }
+            }
+        });
+    if is_lost {
+        tracing::error!(%table_id, %version, "a cache node has seen a commit that the log lacks");
+    }
+    ensure!(
+        !is_lost,
+        Conflict,
+        "this node has seen version {version} of table {table_id}, which the catalog has lost: its disks were rolled back, or have lost synced data. Start this node again"
+    );
+    Ok(())
+}
+
 fn build_ended_session_error() -> pennon_core::Error {
     error!(Unavailable, "the feed session has ended")
 }
@@ -616,6 +650,7 @@ mod tests {
             added_tables,
             removed_tables,
             renewed_tables,
+            last_commit: None,
         }
     }
 
@@ -651,6 +686,20 @@ mod tests {
                 FeedEvent::DropTable(TableId(1)),
             ]
         ));
+    }
+
+    #[test]
+    fn commit_is_lost_if_the_log_lacks_its_table_or_version_or_has_another_transaction() {
+        let (mut state, [id, other_id]) =
+            (CatalogState::default(), [1, 2].map(|bits| TransactionId::new(1, bits)));
+        let mut head = TableState::new_uncommitted(TableId(1));
+        (head.version, head.transaction_id) = (Version(5), id);
+        state.tables.insert(TableId(1), Arc::new(TableRecord::new(head, Retention::new(1, 0), 0)));
+        let commits = [(1, 5, id), (1, 4, other_id), (1, 5, other_id), (1, 6, id), (2, 1, id)];
+        let results = commits.map(|(table_id, version, transaction_id)| {
+            check_seen_commit(&state, TableId(table_id), Version(version), transaction_id).is_ok()
+        });
+        assert_eq!(results, [true, true, false, false, false]);
     }
 
     #[test]

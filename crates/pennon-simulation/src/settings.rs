@@ -34,3 +34,7 @@ pub static PLANTED_BUG: OnceLock<PlantedBug> = OnceLock::new();
 pub fn is_planted(bug: PlantedBug) -> bool {
     PLANTED_BUG.get() == Some(&bug)
 }
+
+pub fn has_planted_bug() -> bool {
+    PLANTED_BUG.get().is_some()
+}

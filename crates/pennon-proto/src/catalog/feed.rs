@@ -31,6 +31,9 @@ pub struct ChangeSubscriptions {
     /// As `added_tables`, for those that the node installed in an earlier session. They get no `CaughtUp`.
     #[serde(default, with = "pennon_core::encoding::packed")]
     pub renewed_tables: Vec<(TableId, Version)>,
+    /// The newest commit that the node has seen. The leader answers `Conflict` if its log lacks it.
+    #[serde(default)]
+    pub last_commit: Option<(TableId, Version, pennon_core::TransactionId)>,
 }
 
 /// The events after the polled position. It is empty if none

@@ -8,10 +8,12 @@ mod writes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use pennon_catalog_client::{CatalogClient, CatalogClientConfig, FeedSink};
 use pennon_core::{
-    CacheNodeInfo, Delta, NodeId, Result, SharedObjectId, TableHistory, TableId, TableInfo, error,
+    CacheNodeInfo, Delta, ErrorKind, NodeId, Result, SharedObjectId, TableHistory, TableId,
+    TableInfo, error,
 };
 use pennon_proto::catalog::build_system_clock;
 use pennon_store::Store;
@@ -24,7 +26,7 @@ use crate::environment::network::Interface;
 use crate::environment::store::connect_to_store;
 use crate::environment::{HostId, sleep_ms};
 use crate::history::{FeedEvent, HISTORY, Span, Timestamp, get_timestamp};
-use crate::settings::CLUSTER_SECRET;
+use crate::settings::{CLUSTER_SECRET, has_planted_bug};
 
 #[derive(Default)]
 struct Tables(Mutex<BTreeMap<TableId, TableHistory>>);
@@ -109,9 +111,15 @@ impl CacheNode {
 
 /// Starts operations at random, in an open loop.
 pub async fn run_cache_node(host_id: HostId, catalog_ids: Vec<HostId>) {
-    let node = CacheNode::start(host_id, &catalog_ids, true);
+    let mut node = CacheNode::start(host_id, &catalog_ids, true);
     loop {
         sleep_ms(random_range(0..80)).await;
+        // A node that has seen a lost commit exits. It is started again, so that the checkers run.
+        let failure = node.catalog.wait_for_failure().now_or_never();
+        if let Some(cause) = failure.filter(|it| it.kind == ErrorKind::Conflict) {
+            assert!(has_planted_bug(), "durability: {cause}");
+            node = CacheNode::start(host_id, &catalog_ids, true);
+        }
         let node = node.clone();
         match random_range(0..100) {
             0..40 => tokio::spawn(writes::write_rows(node)),
