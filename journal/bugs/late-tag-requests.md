@@ -33,7 +33,7 @@ commit. Every conditional DELETE now has an intent in the bucket, and a key has 
 
 What remains needs a store that ignores the condition, and applies the request over 10 s after the connection was lost, or 76 minutes after the node was. No server
 can fix that: a lost request and a held one look the same, the tag must be absent, only a DELETE does that, and Lance may create the key at any later
-time. The manual's page for the bucket states it. A node whose clock is over 30 s ahead of the store's also cannot sign so short an expiry.
+time. The manual's page for the bucket states it. A node whose clock is ahead of the store's cannot sign so short an expiry, and [keeps its intent longer](delete-outlives-intent.md).
 
 | Attempt | Result |
 |---|---|

@@ -196,9 +196,18 @@ impl BucketClient {
     }
 
     /// The request is presigned with an expiry, so a store that ignores `If-Match` refuses a late one.
-    pub async fn delete_object(&self, key: &str, e_tag: &str) -> object_store::Result<()> {
+    /// A signature has the local time, so on a node whose clock is ahead it outlasts
+    /// `DELETE_SIGNATURE_LIFETIME_S` by `excess_lifetime`.
+    pub async fn delete_object(
+        &self,
+        key: &str,
+        e_tag: &str,
+        excess_lifetime: &mut Duration,
+    ) -> object_store::Result<()> {
         let clock_offset = self.read_store_time().await? - Utc::now();
-        let lifetime_s = (DELETE_SIGNATURE_LIFETIME_S + clock_offset.num_seconds()).max(1);
+        let expected_lifetime_s = DELETE_SIGNATURE_LIFETIME_S + clock_offset.num_seconds();
+        let lifetime_s = expected_lifetime_s.max(1);
+        *excess_lifetime = Duration::from_secs(lifetime_s.abs_diff(expected_lifetime_s));
         let (path, lifetime) = (Path::parse(key)?, Duration::from_secs(lifetime_s as u64));
         let e_tag = HeaderValue::from_str(e_tag).map_err(wrap_cause)?;
         let options = SignedUrlOptions::new().with_signed_header(IF_MATCH, e_tag.clone());

@@ -28,11 +28,13 @@ async fn send_delete(
 ) -> object_store::Result<()> {
     let (sender, receiver) = oneshot::channel();
     tokio::spawn(async move {
-        let answer = timeout_at(intent.answer_deadline, client.delete_object(&key, &e_tag)).await;
+        let mut excess_lifetime = Duration::ZERO;
+        let request = client.delete_object(&key, &e_tag, &mut excess_lifetime);
+        let answer = timeout_at(intent.answer_deadline, request).await;
         let is_answered = answer.as_ref().is_ok_and(|it| !it.as_ref().is_err_and(may_be_in_flight));
         let _ = answer.map(|result| sender.send(result));
         if !is_answered {
-            sleep(LATE_WRITE_LIFETIME).await;
+            sleep(LATE_WRITE_LIFETIME + excess_lifetime).await;
         }
         drop(intent);
     });
