@@ -14,4 +14,6 @@ are definite [if the id has not landed](permanent-refusal-stays-unknown.md).
 
 **Cost:** An attempt with another key [can still land after such a refusal](write-lands-after-early-refusal.md), as that insert did.
 
-**Not covered:** A read key still takes reader leases under ids of its choice, and the catalog admits those ids.
+**Leases:** A read key could still use up an id with a reader lease (`read_key_lease_takes_transaction_id`). From cluster version 7 on, a node replaces the id of such a key's
+command with a keyed hash of it, which keeps the timestamp. The lookups of its outcome do the same. A repeat across the finalization can take a second lease, which expires.
+While catalog time is ahead of the clocks, the catalog still admits the original id, which starts its lifetime and decides no outcome.

@@ -132,6 +132,8 @@ pub(crate) async fn answer_request(
             encode_message(&(!has_outage && probe_store(store, timeout).await))
         }
         AdminRequest::CheckRejection { transaction_id, kind } => {
+            let transaction_id =
+                services.authorizer.scope_transaction_id(principal, transaction_id);
             encode_message(&(catalog.find_rejection_kind(transaction_id).await? == Some(kind)))
         }
         AdminRequest::ConfirmRefusal(id) => {

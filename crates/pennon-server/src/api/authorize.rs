@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pennon_core::{
     ApiKeyInfo, ClusterMetadata, ErrorKind, Permission, Result, TableId, TableInfo, TableName,
-    TransactionId, ensure, error,
+    TransactionId, ensure, error, stored_format::FormatVersion,
 };
 use pennon_proto::catalog::{Command, CommandOptions, CommandResult, LeaseKind};
 
@@ -120,6 +120,20 @@ impl Authorizer {
         })
     }
 
+    /// The id under which the catalog records a command of `principal`. A key that may only read has
+    /// ids of its own, so that its leases decide the outcome of no other key's request.
+    pub fn scope_transaction_id(&self, principal: &Principal, id: TransactionId) -> TransactionId {
+        let is_scoped = !self.has_write_grant(principal)
+            && self.cluster.catalog.has_cluster_version(FormatVersion::V7);
+        let Some(key_hash) = principal.get_catalog_key_hash().filter(|_| is_scoped) else {
+            return id;
+        };
+        let hash = blake3::keyed_hash(&key_hash, id.0.as_bytes());
+        let bits = u128::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]));
+        let own_id = TransactionId::new(id.get_timestamp_ms(), bits);
+        if id.is_issued() { own_id.mark_as_issued() } else { own_id }
+    }
+
     /// Runs `command` for a client. A repeat of `transaction_id` returns the first result.
     pub async fn execute_command(
         &self,
@@ -146,10 +160,14 @@ impl Authorizer {
         if let Some(error) = options.refusal.take_if(|_| !self.has_write_grant(principal)) {
             return Err(error);
         }
+        let own_id = self.scope_transaction_id(principal, transaction_id);
+        if own_id != transaction_id {
+            catalog.admit_transaction(own_id).await?;
+        }
         options.api_key_hash = principal.get_catalog_key_hash();
         let (key_hash, change) =
             (options.api_key_hash, audit::describe_command(&metadata, &command));
-        let result = catalog.execute_with_options(transaction_id, command, options).await;
+        let result = catalog.execute_with_options(own_id, command, options).await;
         if let Some((action, subject)) = change {
             audit::log_change(&metadata, key_hash, action, &subject, &result);
         }

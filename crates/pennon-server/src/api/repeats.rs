@@ -55,7 +55,13 @@ pub async fn confirm_refusal(
     {
         return false;
     }
-    services.cluster.catalog.may_have_landed(id).await == Ok(false)
+    let catalog = &services.cluster.catalog;
+    let own_id = services.authorizer.scope_transaction_id(principal, id);
+    // A key's own id that has not been admitted may count as forgotten.
+    catalog.may_have_landed(id).await == Ok(false)
+        && (own_id == id
+            || catalog.admit_transaction(own_id).await.is_ok()
+                && catalog.may_have_landed(own_id).await == Ok(false))
 }
 
 /// Checks the permission of a write that names its table by id.
