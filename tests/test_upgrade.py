@@ -1,6 +1,7 @@
 """A cluster is upgraded node by node under load, rolled back, upgraded again and finalized."""
 
 import os
+import signal
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -105,6 +106,18 @@ def test_upgrade_can_be_rolled_back_until_it_is_finalized(
         load_count = cluster.sum_metric("pennon_fetch_misses_total")
         assert static_table.take(list(range(STATIC_ROW_COUNT))).num_rows == STATIC_ROW_COUNT
         assert cluster.sum_metric("pennon_fetch_misses_total") == load_count
+
+
+def test_finalization_is_refused_right_after_a_cache_node_has_died(
+    next_binary: Path, tmp_path: Path
+) -> None:
+    with start_cluster(tmp_path, *OPTIONS) as cluster, NodeRestarter(cluster) as restarter:
+        replace_release(restarter, restarter.nodes, next_binary)
+        wait_for_state(cluster, "finalizable")
+        node = cluster.get_nodes("cache")[-1]
+        os.kill(node["pid"], signal.SIGKILL)
+        with pytest.raises(RuntimeError, match=f"node {node['id']} does not answer"):
+            run_command(cluster, "upgrade", "finalize")
 
 
 def test_archive_of_an_unfinalized_upgrade_restores_in_the_previous_release(

@@ -3,7 +3,7 @@
 //! It holds only committed state, under a key that a committed entry reserved. An object from a
 //! leader that was deposed meanwhile is therefore correct, though no state refers to it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use imbl::OrdMap;
 use pennon_core::{Result, Version, error};
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     archive::{
         ArchiveReader, Checkpoint, MetadataHashes, Stamp, Trailer, add_metadata, encode_block,
-        format_object_key,
+        find_newest_object_id, format_object_key, load_catalog, read_trailer,
     },
     incarnation::{record_earlier_archive, verify_log},
     leader_handle::LeaderHandle,
@@ -116,10 +116,43 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
         let size_bytes = writer.upload.finish().await?;
         metrics::counter!("pennon_archive_objects_total").increment(1);
         metrics::counter!("pennon_archive_bytes_total").increment(size_bytes);
-        for updates in tables.chunks(MAX_RECORD_TABLE_COUNT) {
-            leader.sequencer.submit_record(Record::ArchiveTables(updates.to_vec())).await?;
-        }
+        log_table_updates(leader, &tables).await?;
     }
+    leader.sequencer.submit_record(Record::Archive(update)).await.map(drop)
+}
+
+async fn log_table_updates(leader: &LeaderHandle, updates: &[TableUpdate]) -> Result<()> {
+    for updates in updates.chunks(MAX_RECORD_TABLE_COUNT) {
+        leader.sequencer.submit_record(Record::ArchiveTables(updates.to_vec())).await?;
+    }
+    Ok(())
+}
+
+/// For a log that ends between the reservation of the newest object and its records. The lost entries
+/// may have had those, after which cleanup may have deleted blocks that this log still names.
+pub(crate) async fn log_reserved_object(leader: &LeaderHandle) -> Result<()> {
+    let (store, state) = (&leader.context.store, leader.context.replica.clone_state());
+    let head = state.archive;
+    let Some(last_id) = head.last_object_id.filter(|id| *id < head.reserved_object_id) else {
+        return Ok(());
+    };
+    let object_ids = last_id + 1..=head.reserved_object_id;
+    let Some(object_id) = find_newest_object_id(store, object_ids).await? else { return Ok(()) };
+    let Trailer { update, mut tables, .. } = read_trailer(store, object_id).await?;
+    if update.previous_object_id != head.last_object_id {
+        return Ok(());
+    }
+    let archives = load_catalog(store, object_id).await?.tables;
+    // The log may have some of the updates, which must not be applied twice.
+    let logged_tables = BTreeMap::from_iter(state.iter_archived_tables());
+    tables.retain(|update| {
+        logged_tables.get(&update.table_id).is_some_and(|table| {
+            let mut archive = table.archive.clone();
+            archive.apply_update(update);
+            Some(&archive) == archives.get(&update.table_id)
+        })
+    });
+    log_table_updates(leader, &tables).await?;
     leader.sequencer.submit_record(Record::Archive(update)).await.map(drop)
 }
 

@@ -8,10 +8,11 @@ use futures::{
     future::{OptionFuture, join_all},
 };
 use pennon_core::{
-    ApiKeyHash, CommitRequest, CommitResult, ErrorKind, Intent, LeaseId, RequestDigest, Result,
-    TableName, TransactionId, Version,
+    ApiKeyHash, CommitRequest, CommitResult, ErrorKind, Intent, LeaseId, NodeId, RequestDigest,
+    Result, TableId, TableName, TransactionId, Version,
     encoding::{Item, scan_items},
     ensure, error,
+    stored_format::FormatVersion,
 };
 use pennon_proto::catalog::{
     BarrierReply, BarrierRequest, BarrierSpacing, ChangeSubscriptions, Command, CommandOptions,
@@ -42,7 +43,10 @@ use crate::{
     placement::NodeMonitor,
     prepared_commit::PreparedCommit,
     queries::{TableView, answer_query, is_small_result},
-    recovery::procedure::{recover_forced_log, restore_catalog},
+    recovery::{
+        lost_names::NameChangeRecorder,
+        procedure::{recover_forced_log, restore_catalog},
+    },
     renumbering::{renumber_if_due, run_renumbering},
     request_queue::MAX_ENTRY_INTERVAL,
     separator::commit_separator_if_due,
@@ -60,6 +64,27 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 /// How far a lease's start may be ahead of catalog time, which lags the wall clocks slightly.
 const MAX_LEASE_LEAD_MS: u64 = 1000;
 
+/// What the bucket must hold before a command is answered, because a recovery may lose its log entry.
+enum BucketRecord {
+    /// The earlier time to live would come back, and delete rows at once.
+    Archive,
+    /// Without an id, the command's result names the table.
+    NameChange(Option<TableId>),
+}
+
+impl BucketRecord {
+    fn from_command(command: &Command) -> Option<Self> {
+        match command {
+            Command::SetRowTtl { .. } => Some(Self::Archive),
+            Command::RenameTable { table_id, .. } => Some(Self::NameChange(Some(*table_id))),
+            Command::RegisterTable(_)
+            | Command::UndropTable { .. }
+            | Command::UndropTableById { .. } => Some(Self::NameChange(None)),
+            _ => None,
+        }
+    }
+}
+
 pub(crate) struct Leader {
     pub context: Arc<Context>,
     pub term: Term,
@@ -69,6 +94,7 @@ pub(crate) struct Leader {
     backlog: Arc<ArchiveBacklog>,
     barrier_spacing: parking_lot::Mutex<BarrierSpacing>,
     command_order: CommandOrder,
+    name_changes: NameChangeRecorder,
     /// Lets concurrent declarations of the first tables share one claim of the bucket.
     first_claim: tokio::sync::OnceCell<()>,
     /// Set once the state is known not to be behind the archive.
@@ -107,6 +133,7 @@ impl Leader {
             backlog,
             barrier_spacing: Default::default(),
             command_order,
+            name_changes: Default::default(),
             first_claim,
             recovery,
         });
@@ -235,18 +262,76 @@ impl Leader {
                 run_detached(async move {
                     let (transaction_id, command, options) = decode_message(&body)?;
                     let lock = self.command_order.find_lock(&command);
-                    let _guard = OptionFuture::from(lock.map(|lock| lock.lock())).await;
+                    let guard = OptionFuture::from(lock.map(|lock| lock.lock())).await;
                     let needs_lease = needs_ownership_lease(&command);
+                    let bucket_record = BucketRecord::from_command(&command);
                     let execution = self.execute_with_options(transaction_id, command, options);
-                    encode_message(&match needs_lease {
+                    let result = match needs_lease {
                         true => self.context.run_under_lease(execution).await?,
                         false => execution.await?,
-                    })
+                    };
+                    drop(guard);
+                    if let Some(record) = bucket_record {
+                        Box::pin(self.write_bucket_record(record, &result)).await?;
+                    }
+                    encode_message(&result)
                 })
                 .await
             }
             _ => Err(error!(Unsupported, "the catalog has no method {method}")),
         }
+    }
+
+    async fn write_bucket_record(
+        &self,
+        record: BucketRecord,
+        result: &CommandResult,
+    ) -> Result<()> {
+        let table_id = match (record, result) {
+            (BucketRecord::Archive, _) => return self.archive_change("time to live").await,
+            (BucketRecord::NameChange(Some(table_id)), _) => table_id,
+            (BucketRecord::NameChange(None), CommandResult::Table(info)) => info.id,
+            (BucketRecord::NameChange(None), _) => return Ok(()),
+        };
+        self.name_changes.record_change(&self.handle, table_id).await;
+        Ok(())
+    }
+
+    async fn archive_change(&self, description: &str) -> Result<()> {
+        let result = self.write_archive(true).await;
+        result.map_err(|cause| error!(OutcomeUnknown, "the {description} is not archived: {cause}"))
+    }
+
+    /// Raft changes the members outside the catalog's records. One record before that change marks
+    /// the id as started, and one after it holds the outcome for every repeat.
+    async fn remove_voter(
+        &self,
+        transaction_id: TransactionId,
+        node_id: NodeId,
+        options: CommandOptions,
+    ) -> Result<CommandResult> {
+        self.check_transaction_time(transaction_id)?;
+        let (raft, command) = (&self.context.raft, Command::RemoveVoter { node_id });
+        let has_outcome = |id| self.context.replica.state.lock().has_outcome(id);
+        let (outcome_id, mut refusal) = (transaction_id.get_publishing_id(), None);
+        if !has_outcome(outcome_id) {
+            let is_removable = raft.get_members().iter().any(|(id, _)| *id == node_id)
+                || has_outcome(transaction_id);
+            if is_removable {
+                self.log_command(transaction_id, command.clone(), options).await?;
+            }
+            refusal = match raft.remove_voter(node_id).await {
+                Err(error) if error.kind.is_transient() => return Err(error),
+                Err(error) if error.kind == ErrorKind::NotFound && is_removable => None,
+                result => result.err(),
+            };
+        }
+        let options = CommandOptions { refusal, ..CommandOptions::default() };
+        self.log_command(outcome_id, command, options).await.map_err(|error| {
+            let kind =
+                if error.kind.is_transient() { ErrorKind::OutcomeUnknown } else { error.kind };
+            pennon_core::Error { kind, ..error }
+        })
     }
 
     pub async fn log_command(
@@ -364,6 +449,11 @@ impl Leader {
                 );
                 self.context.raft.add_voter(node_id, address).await?
             }
+            Command::RemoveVoter { node_id }
+                if self.context.replica.get_cluster_version() >= FormatVersion::V7 =>
+            {
+                return Box::pin(self.remove_voter(transaction_id, node_id, options)).await;
+            }
             Command::RemoveVoter { node_id } => self.context.raft.remove_voter(node_id).await?,
             Command::FinalizeUpgrade => finalize_upgrade(&self.handle, &self.nodes).await?,
             Command::Archive => {
@@ -395,9 +485,7 @@ impl Leader {
                 let result = self.log_command(transaction_id, command, options).await?;
                 if is_deregistration {
                     // A restore must not take the table back from its new owner.
-                    self.write_archive(true).await.map_err(|cause| {
-                        error!(OutcomeUnknown, "the deregistration is not archived: {cause}")
-                    })?;
+                    self.archive_change("deregistration").await?;
                 }
                 if let CommandResult::Table(info) = &result {
                     renumber_if_due(&self.handle, info.id).await;

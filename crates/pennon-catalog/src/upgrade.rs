@@ -9,12 +9,15 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::join_all;
 use pennon_core::{NodeId, Result, ensure, stored_format::FormatVersion};
 use pennon_proto::catalog::{Release, method};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     context::Context, leader_handle::LeaderHandle, placement::NodeMonitor, sequencer::Request,
 };
 
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(500);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
+const HEARTBEAT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// `None` for a member that does not answer.
 pub(crate) async fn read_member_releases(context: &Context) -> BTreeMap<NodeId, Option<Release>> {
@@ -41,12 +44,23 @@ pub(crate) fn check_release(release: &Release, cluster_version: FormatVersion) -
 
 /// Raises the cluster version to this release's. Every node must be known to run such a release.
 pub(crate) async fn finalize_upgrade(leader: &LeaderHandle, nodes: &NodeMonitor) -> Result<()> {
-    let mut releases = read_member_releases(&leader.context).await;
-    let metadata = leader.context.replica.state.lock().metadata.clone();
-    releases.extend(metadata.cache_nodes.keys().map(|node_id| {
-        let is_reachable = !metadata.unreachable_nodes.contains(node_id);
-        (*node_id, nodes.find_release(*node_id).filter(|_| is_reachable))
-    }));
+    let (context, started_at) = (&leader.context, Instant::now());
+    let mut releases = read_member_releases(context).await;
+    let metadata = context.replica.state.lock().metadata.clone();
+    // A node that has just stopped still counts as reachable, so only a new heartbeat is an answer.
+    for &node_id in metadata.cache_nodes.keys() {
+        while nodes.find_release(node_id, started_at).is_none()
+            && started_at.elapsed() < HEARTBEAT_TIMEOUT
+        {
+            sleep(HEARTBEAT_POLL_INTERVAL).await;
+        }
+        releases.insert(node_id, nodes.find_release(node_id, started_at));
+    }
+    // The repeat of a finalization that has landed must not be refused because a node is silent now.
+    let cluster_version = context.replica.get_cluster_version() as u8;
+    if releases.values().flatten().all(|release| release.max_cluster_version <= cluster_version) {
+        return Ok(());
+    }
     check_releases(&releases)?;
     leader.sequencer.submit_request(Request::FinalizeUpgrade, Duration::ZERO).await.map(drop)
 }

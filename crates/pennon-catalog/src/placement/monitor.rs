@@ -146,8 +146,13 @@ impl NodeMonitor {
         self.reports.lock().get(&node_id).is_some_and(|it| it.load.is_cut_off_from_store)
     }
 
-    pub fn find_release(&self, node_id: NodeId) -> Option<Release> {
-        self.reports.lock().get(&node_id).map(|report| report.release.clone())
+    /// `None` unless a heartbeat of the node has arrived after `start`.
+    pub fn find_release(&self, node_id: NodeId, start: Instant) -> Option<Release> {
+        self.reports
+            .lock()
+            .get(&node_id)
+            .filter(|it| it.received_at > start)
+            .map(|it| it.release.clone())
     }
 
     pub fn list_usage(&self, lags: &BTreeMap<NodeId, u64>) -> Vec<CacheNodeUsage> {

@@ -13,6 +13,7 @@ use pennon_core::{
 };
 use pennon_store::Priority;
 
+use super::lost_names::find_lost_head;
 use crate::{
     archive::{ArchiveReader, ArchivedCatalog, load_catalog},
     context::Context,
@@ -25,6 +26,8 @@ use crate::{
 
 /// The transaction floor stays this far behind the clock, because a client's estimate of it lags.
 const CLIENT_CLOCK_MARGIN_MS: u64 = 1000;
+/// The tables whose heads are read at a time. Each takes two rounds of store requests.
+const MAX_CONCURRENT_LOAD_COUNT: usize = 256;
 /// For each table. A pin takes a read of the archive, and a table has up to 1,000 tags.
 const MAX_CONCURRENT_PIN_COUNT: usize = 8;
 
@@ -99,7 +102,8 @@ impl RestorePlan {
                 Ok(TableImport { dropped_table: dropped_table.cloned(), ..import })
             });
         }
-        let mut imports = run_concurrently(imports).await?;
+        let imports = stream::iter(imports).buffered(MAX_CONCURRENT_LOAD_COUNT);
+        let mut imports: Vec<TableImport> = imports.try_collect().await?;
         for import in &mut imports {
             let tag_files = catalog.tag_files.get(&import.info.id).cloned();
             import.tag_files = tag_files.unwrap_or_else(|| TagFiles::from_tags(&import.info.tags));
@@ -111,11 +115,15 @@ impl RestorePlan {
     pub async fn import_catalog(self, leader: &LeaderHandle, incarnation: u64) -> Result<()> {
         let Self { object_id, catalog, imports } = self;
         let transaction_floor_ms = choose_transaction_floor(leader, &catalog).await?;
-        let former_heads = catalog.former_heads.clone().unwrap_or_default();
         let distance = RecoveryDistance {
             incarnation_count: incarnation.saturating_sub(catalog.incarnation.unwrap_or(0)),
             is_lead_bounded: catalog.incarnation.is_some(),
         };
+        let mut former_heads = catalog.former_heads.clone().unwrap_or_default();
+        let store = &leader.context.store;
+        if let Some(version) = find_lost_head(store, &catalog, distance.incarnation_count).await? {
+            former_heads.record_lost_head(version);
+        }
         // Each incarnation since the object's may have assigned table ids that no archive has.
         let lost_count = distance.incarnation_count.saturating_sub(1);
         let logged_version = leader.context.replica.state.lock().metadata_version;

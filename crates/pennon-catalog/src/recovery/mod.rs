@@ -5,4 +5,5 @@
 //! is replaced. journal/recovery.md has the safety argument.
 
 pub(crate) mod import;
+pub(crate) mod lost_names;
 pub(crate) mod procedure;

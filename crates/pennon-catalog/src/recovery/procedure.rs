@@ -14,7 +14,7 @@ use pennon_store::Priority;
 use super::import::RestorePlan;
 use crate::{
     archive::{ARCHIVE_PREFIX, decode_untagged_block, find_newest_object_id},
-    archiver::archive_state,
+    archiver::{archive_state, log_reserved_object},
     context::Context,
     incarnation::{find_missed_object_id, record_earlier_archive, take_incarnation},
     leader_handle::LeaderHandle,
@@ -98,13 +98,15 @@ async fn import_catalog(leader: &LeaderHandle, plan: RestorePlan) -> Result<()> 
 
 /// Precedes a leader's first answer after a forced admission. Repeats until it succeeds.
 pub(crate) async fn recover_forced_log(leader: &LeaderHandle) {
-    while let Err(error) = reconcile_forced_log(leader).await {
+    let mut taken_number = 0;
+    while let Err(error) = reconcile_forced_log(leader, &mut taken_number).await {
         tracing::error!(%error, "cannot reconcile the log with the archive after a forced admission");
         tokio::time::sleep(RETRY_DELAY).await;
     }
 }
 
-async fn reconcile_forced_log(leader: &LeaderHandle) -> Result<()> {
+/// `taken_number` is the incarnation that an earlier attempt has taken for the log, or 0.
+async fn reconcile_forced_log(leader: &LeaderHandle, taken_number: &mut u64) -> Result<()> {
     let context = &leader.context;
     let (epoch, state) = (context.raft.get_recovery_epoch(), context.replica.clone_state());
     let finish_epoch = |epoch, skips_ids: bool, may_lack_names| {
@@ -124,7 +126,11 @@ async fn reconcile_forced_log(leader: &LeaderHandle) -> Result<()> {
         // A lost log that finished this restore has archived nothing, so it has no commit.
         import_catalog(leader, prepare_restore(leader).await?).await?;
     } else {
-        let number = take_incarnation(leader, state.recovery.incarnation).await?;
+        log_reserved_object(leader).await?;
+        if *taken_number <= state.recovery.incarnation {
+            *taken_number = take_incarnation(leader, state.recovery.incarnation).await?;
+        }
+        let number = *taken_number;
         // Raft skips an epoch unless the operator asserts that an intact majority was not rolled back.
         let is_lossless = epoch == state.recovery.epoch + 1
             && number == state.recovery.incarnation + 1

@@ -16,7 +16,7 @@ pub(crate) struct BlockAddress {
 }
 
 /// Points to the deltas after the previous segment, or after the span's checkpoint.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Segment {
     pub address: BlockAddress,
     pub last_version: Version,
@@ -32,7 +32,7 @@ impl Segment {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub checkpoint: BlockAddress,
     pub first_version: Version,
@@ -47,7 +47,7 @@ impl Span {
 
 /// Points to a [`Span`]. The next span's checkpoint is this one's last version, or the version after
 /// a gap. `last_timestamp_ms` is the time of that checkpoint.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ClosedSpan {
     pub address: BlockAddress,
     pub first_object_id: u64,
@@ -56,7 +56,7 @@ pub(crate) struct ClosedSpan {
     pub last_timestamp_ms: u64,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TableArchive {
     pub closed_spans: Vector<ClosedSpan>,
     pub open_span: Option<Arc<Span>>,

@@ -225,6 +225,9 @@ impl CatalogState {
                 self.change_metadata(MetadataChange::CacheNode(node_id, None));
                 self.change_metadata(MetadataChange::Reachability { node_id, is_reachable: true });
             }
+            // Only its outcome is recorded. Raft changes the members.
+            Command::RemoveVoter { .. }
+                if self.get_cluster_version() >= pennon_core::stored_format::FormatVersion::V7 => {}
             Command::AddVoter { .. }
             | Command::RemoveVoter { .. }
             | Command::Archive

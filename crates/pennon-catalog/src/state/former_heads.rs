@@ -30,7 +30,7 @@ struct FormerHead {
 pub(crate) struct FormerHeads {
     /// By the hash of a name.
     heads: OrdMap<u64, FormerHead>,
-    /// The highest version of the evicted names. Any name without an entry may be one of them.
+    /// The highest version of the evicted and lost names. Any name without an entry may be one of them.
     evicted_version: Option<Version>,
     /// For the replay of format 5: the name hash and the id of each table at the end of format 1 or 2.
     initial_names: Option<OrdSet<(u64, TableId)>>,
@@ -72,6 +72,15 @@ impl FormerHeads {
             self.heads.remove(&evicted_hash);
         }
         self.heads.insert(name_hash, FormerHead { table_id, version, commit_hash, other_version });
+    }
+
+    /// For a recovery that has lost tables or changes of name. Any name may have had `version`.
+    pub fn record_lost_head(&mut self, version: Version) {
+        self.evicted_version = self.evicted_version.max(Some(version));
+        for (name_hash, head) in self.heads.clone() {
+            let other_version = head.other_version.max(Some(version));
+            self.heads.insert(name_hash, FormerHead { other_version, ..head });
+        }
     }
 
     /// `new_ids` has the new id of each restored table, by its old one.

@@ -5,7 +5,10 @@
 //! the history is incomplete, a name counts as reused. See `journal/table-identity.md`.
 
 use imbl::OrdMap;
-use pennon_core::{TableId, TableInfo, TableName, TransactionId, stored_format::FormatVersion};
+use pennon_core::{
+    TableId, TableInfo, TableName, TransactionId, VERSION_STEP, Version,
+    stored_format::FormatVersion,
+};
 use pennon_proto::catalog::{MetadataChange, Registration};
 use serde::{Deserialize, Serialize};
 
@@ -114,6 +117,14 @@ impl CatalogState {
         self.name_history.heads_changed_after_version = self.metadata_version;
     }
 
+    /// For a forced admission that may have lost every table, and so imports none.
+    pub(super) fn record_lost_heads(&mut self) {
+        let mut former_heads = self.name_history.former_heads.clone();
+        let step_count = self.recovery.incarnation.max(1);
+        former_heads.record_lost_head(Version(step_count * VERSION_STEP));
+        self.import_former_heads(former_heads);
+    }
+
     /// Follows the last table of a restore, which is the same table under its new id.
     pub(super) fn finish_name_import(&mut self) {
         let history = &mut self.name_history;
@@ -218,7 +229,7 @@ impl CatalogState {
 mod tests {
     use std::sync::Arc;
 
-    use pennon_core::{TableHistory, TableState, Version};
+    use pennon_core::{TableHistory, TableState};
 
     use super::*;
 

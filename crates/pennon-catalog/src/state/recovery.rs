@@ -1,6 +1,6 @@
 //! The records that reconcile the state with a bucket whose archive this log has not written.
 
-use pennon_core::TableId;
+use pennon_core::{TableId, stored_format::FormatVersion};
 use pennon_proto::catalog::MetadataChange;
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +78,11 @@ impl CatalogState {
                 if let Some(time_ms) = owner_time_ms {
                     if may_lack_names {
                         self.name_history.mark_incomplete();
+                        if self.get_cluster_version() >= FormatVersion::V7
+                            && self.iter_archived_tables().next().is_none()
+                        {
+                            self.record_lost_heads();
+                        }
                     }
                     // Lost entries may have used ids, also after an earlier recovery.
                     let time_id = (time_ms / 1000) << ID_BITS_PER_SECOND;

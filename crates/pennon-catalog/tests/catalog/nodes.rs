@@ -99,3 +99,21 @@ async fn time_goes_on_after_every_clock_was_ahead() {
     let is_paused = || writer.client.get_metadata().tables[&table_id].is_compaction_paused;
     wait_until("the expiry of the lease", async || !is_paused()).await;
 }
+
+#[tokio::test]
+async fn repeated_removal_of_a_voter_gets_its_first_outcome() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.connect_client(None, Arc::new(())).await;
+    let command = Command::RemoveVoter { node_id: NodeId(3) };
+    let mut transaction_id = client.new_transaction_id();
+    // It is refused until the other voters are admitted.
+    wait_until("the removal", async || {
+        transaction_id = client.new_transaction_id();
+        client.execute_once(transaction_id, command.clone()).await.is_ok()
+    })
+    .await;
+
+    client.execute_once(transaction_id, command.clone()).await.unwrap();
+
+    assert_eq!(client.execute(command).await.unwrap_err().kind, pennon_core::ErrorKind::NotFound);
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use pennon_client::fetch_cluster_status;
-use pennon_core::NodeId;
+use pennon_core::{ErrorKind, NodeId};
 use pennon_proto::{
     admin::JobFailure,
     catalog::{CatalogStatus, Command, CommandResult, RENAMED_KEY_SUFFIX},
@@ -20,6 +20,7 @@ use super::{
 const DETAIL_COLUMNS: [&str; 4] = ["release", "lag", "fetches_per_s", "cache_percent"];
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Subcommand)]
 pub enum MembershipCommand {
@@ -268,7 +269,22 @@ pub async fn set_draining(target: &Target, node_id: NodeId, is_draining: bool) -
 
 pub async fn restore_catalog(target: &Target) -> Result<()> {
     let client = target.connect().await?;
-    let CommandResult::Restored(tables) = client.execute(Command::Restore).await? else {
+    let started_at = tokio::time::Instant::now();
+    // The leader continues after the client's timeout, and a repeat waits for it.
+    let result = loop {
+        match client.execute(Command::Restore).await {
+            Err(error)
+                if error.kind == ErrorKind::OutcomeUnknown
+                    && started_at.elapsed() < RESTORE_TIMEOUT =>
+            {
+                print_diagnostic!(
+                    "The restore has not finished, so the command waits again: {error}"
+                )
+            }
+            result => break result?,
+        }
+    };
+    let CommandResult::Restored(tables) = result else {
         bail!("the catalog's answer lists no restored tables");
     };
     for key in client.list_api_keys().await? {
