@@ -23,16 +23,16 @@ def compute_crc32c(data):
 
 
 def raise_entry_version(segment):
-    """Changes the last entry that starts with format version 6 and a tick record."""
+    """Changes the last entry that starts with format version 7 and a tick record."""
     offset, last_match = 16, None
     while offset < len(segment):
         end = offset + 8 + struct.unpack_from("<I", segment, offset)[0]
         for index in range(offset + 8, end - 2):
-            if segment[index] == end - index - 1 and segment[index + 1 : index + 4] == b"\6\x82\0":
+            if segment[index] == end - index - 1 and segment[index + 1 : index + 4] == b"\7\x82\0":
                 last_match = offset, index + 1, end
         offset = end
     offset, index, end = last_match
-    segment[index] = 7
+    segment[index] = 8
     segment[offset + 4 : offset + 8] = compute_crc32c(
         segment[offset : offset + 4] + segment[offset + 8 : end]
     )
