@@ -290,3 +290,11 @@ Each test had passed twice on the same product code or its parent. The causes ar
 | `long_tag_blocks_deletion` | The awaited deletion came between Lance's listing and its read | The poll goes on after that error |
 | `test_create_sets_the_retention_of_a_declared_name` | An export retains version 1 for five minutes | It waits until version 1 or 2 expires |
 | `test_closed_tables_answer_pinned_fetches_without_the_catalog` | Every answer was right, but the survivor unpacked no table, as all were open | The original timing still checks the answers. A second variant waits until the tables are closed, and requires the unpacking |
+
+## Since 2dfe3a81
+
+| Test | Cause | Change |
+|---|---|---|
+| `force_admit_through_restarted_cache_node` | On a saturated machine the command ran before the restarted cache node had opened its disk and its port | It first waits up to 60 s for `/health`. The node cannot join before the command, so one that listens only after joining still fails the case |
+| `test_releases.py`, and the cases that unpack a release's catalog | Two copies of one fixture ran at once. They share a cluster id and logged addresses, so a voter found its duplicate and exited | Each holds a lock on the fixture's file. No assertion changed |
+| `tests/promises/erasure.py` | A search of the bucket restarted at each injected store error | Its client repeats a failed request. No assertion changed |

@@ -1,5 +1,6 @@
 """Today's build on the stored data of released builds. See release_fixture.py."""
 
+import fcntl
 import json
 import shutil
 import subprocess
@@ -57,7 +58,10 @@ def expected(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[dict[st
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(tmp_path / "data")
     release = request.param.name.split(".")[0]
-    yield {"release": release, **json.loads((tmp_path / "data/expected.json").read_text())}
+    with request.param.open() as file:
+        # Two copies have one cluster id and the same logged addresses, so they must not overlap.
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield {"release": release, **json.loads((tmp_path / "data/expected.json").read_text())}
     shutil.rmtree(tmp_path / "data", ignore_errors=True)
 
 

@@ -4,6 +4,7 @@ connections until it has joined relays neither `status` nor `force-admit`, so th
 With --control the cache node keeps running.
 """
 
+import requests
 from support.deployment import Deployment, poll_until
 from support.harness import IS_CONTROL, finish
 
@@ -21,6 +22,8 @@ with Deployment(3, 1, latency_ms=(1, 3)) as cluster:
     cluster.wipe(*(voter for voter in cluster.voters if voter is not survivor))
     cluster.start(*nodes)
     assert poll_until(has_both_answers), cluster.read_log(survivor)
+    # It opens its disk before it listens. It cannot join yet, so with the bug this wait times out.
+    poll_until(lambda: requests.get(f"{cluster.caches[0].url}/health", timeout=2).ok)
     for voter in cluster.voters:
         status, output = cluster.run_command(
             "membership", "force-admit", voter.id, "--accept-data-loss"
