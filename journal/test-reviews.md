@@ -298,3 +298,12 @@ Each test had passed twice on the same product code or its parent. The causes ar
 | `force_admit_through_restarted_cache_node` | On a saturated machine the command ran before the restarted cache node had opened its disk and its port | It first waits up to 60 s for `/health`. The node cannot join before the command, so one that listens only after joining still fails the case |
 | `test_releases.py`, and the cases that unpack a release's catalog | Two copies of one fixture ran at once. They share a cluster id and logged addresses, so a voter found its duplicate and exited | Each holds a lock on the fixture's file. No assertion changed |
 | `tests/promises/erasure.py` | A search of the bucket restarted at each injected store error | Its client repeats a failed request. No assertion changed |
+| `test_rows_that_only_the_primary_loaded_reach_the_second_copy` | One node restarted 3.6 s after the other, which became the primary. The client kept its placement and fetched through the second copy, so nothing was left to warm | It connects again after the restarts. With a forced delay of 3 s, the old form failed 2 of 4 runs and the new form 0 of 4. On 2dfe3a81 neither failed, as the primary was the first one again before the fetches. No assertion changed |
+
+A model that wrote none of the following changes reviewed them.
+
+| Test | Verdict |
+|---|---|
+| `test_time_to_live_follows_its_column` | As strict for a drop and a cast. A rename now keeps the setting, as intended. Nothing tests a rename below cluster version 7 |
+| `literals_are_compared_without_loss` | Slightly weaker: a fraction near 2^64 is now refused, since Lance rounds it, and moved to the test of refusals |
+| `test_releases.py` with the finalization; `tests/promises/erasure.py` | Stricter; as strict |

@@ -116,6 +116,8 @@ def test_rows_that_only_the_primary_loaded_reach_the_second_copy(
         nodes = [
             restarted_nodes.enter_context(start_node(node)) for node in cluster.get_nodes("cache")
         ]
+        # A slow restart changes the primary, and the first client would fetch from the second copy.
+        table = pennon.connect(cluster.url, cluster.api_key).open_table("t")
         for row_ids in np.arange(0, ROW_COUNT, row_id_step).reshape(-1, fetch_row_count):
             assert table.take(row_ids)["value"].to_pylist() == values.take(row_ids).to_pylist()
 
