@@ -3,7 +3,7 @@
 import datetime
 import random
 import uuid
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from decimal import Decimal
 
 import numpy as np
@@ -129,10 +129,14 @@ class FilterModel:
     def __init__(self, seed, row_count=48):
         self.generator, self.columns = random.Random(seed), build_columns()
         arrays = {name: self.sample_values(it, row_count) for name, it in self.columns.items()}
-        fields = {name: arrays[name] for name in ["int32", "text", "at_us_2", "json"]}
+        fields = {name: array for name, array in arrays.items() if " " not in name}
         is_null = pa.array(self.generator.random() < 0.2 for _ in range(row_count))
         arrays["nested"] = pa.StructArray.from_arrays(fields.values(), list(fields), mask=is_null)
         self.columns |= {f"nested.{name}": self.columns[name] for name in fields}
+        for name in ["nested.float16", "nested.float32"]:
+            # A list on such a field may hold only the numbers that its type holds exactly.
+            literals = [it for it in self.columns[name].ordinary_literals if it != "0.1"]
+            self.columns[name] = replace(self.columns[name], ordinary_literals=literals)
         vectors = pa.array([[index, 0] for index in range(row_count)], pa.list_(pa.float32(), 2))
         self.rows = pa.table({"id": range(row_count), "vector": vectors, **arrays})
 
@@ -171,6 +175,14 @@ class FilterModel:
             "null": f"{operand} IS {negation}NULL",
         }[form]
         return condition, is_ordinary or (form == "null" and operand == spellings[0])
+
+    def build_list_filters(self):
+        """An `IN` list for each column, in the form of `generate_filter`. Each may be refused."""
+        return [
+            (f"{name} IN ({', '.join(column.other_literals[:12])})", False)
+            for name, column in self.columns.items()
+            if " " not in name
+        ]
 
     def generate_filter(self):
         """Its conditions have distinct columns. DataFusion merges two `IN` lists of one column

@@ -42,8 +42,8 @@ def test_filters_select_the_rows_of_lance_or_are_refused(cluster, table, tmp_pat
     database = pennon.connect(cluster.url, cluster.api_key)
     native_table = database.create_table(table.name, model.rows, primary_key="id")
     mismatches, compared_count = [], 0
-    for index in range(FILTER_COUNT):
-        text, is_ordinary = model.generate_filter()
+    filters = [model.generate_filter() for _ in range(FILTER_COUNT)] + model.build_list_filters()
+    for index, (text, is_ordinary) in enumerate(filters):
         try:
             ids = list_ids(native_table.search([0, 0], len(all_ids), columns=["id"], where=text))
         except pennon.InvalidInputError as error:

@@ -174,6 +174,43 @@ def test_time_to_live_does_not_move_to_a_column_that_had_its_field_id(database, 
     assert native_table.describe().ttl_column is None
 
 
+@pytest.mark.parametrize("is_renamed", [False, True])
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_rollback_to_a_replaced_column_ends_time_to_live(
+    database, table, is_overwritten, is_renamed
+):
+    native_table, now_s = database.create_table(table.name, [{"id": 1}]), int(time.time())
+    dataset = table.open_lance()
+    dataset.add_columns({"at": "id + 3600"})
+    old_version = dataset.version
+    if is_overwritten:
+        dataset.insert(pa.table({"id": [1], "at": [now_s]}), mode="overwrite")
+    else:
+        dataset.drop_columns(["at"])
+        dataset.add_columns({"at": f"id + {now_s}"})
+    if is_renamed:
+        dataset.alter_columns({"path": "at", "name": "renamed"})
+    native_table.set_ttl("renamed" if is_renamed else "at", 86_400)
+    dataset.checkout_version(old_version).restore()
+    description = native_table.describe()
+    assert (description.ttl_column, description.row_count) == (None, 1)
+
+
+def test_rollback_over_other_changes_keeps_time_to_live(database, table):
+    rows = [{"id": 1, "at": int(time.time()), "rank": 1}]
+    native_table = database.create_table(table.name, rows, primary_key="id")
+    native_table.set_ttl("at", 86_400)
+    native_table.upsert(rows)
+    dataset = table.open_lance()
+    dataset.drop_columns(["rank"])
+    dataset.alter_columns({"path": "at", "name": "old"})
+    dataset.alter_columns({"path": "old", "name": "at"})
+    dataset.checkout_version(1).restore()
+    assert native_table.describe().ttl_column == "at"
+    dataset.checkout_version(dataset.latest_version).restore()
+    assert native_table.describe().ttl_column == "at"
+
+
 def test_unknown_extension_type_is_not_interpreted(database, table):
     vectors = pa.array([[1, 2]], pa.list_(pa.float32(), 2))
     columns = {"count": pa.array([1]), "point": vectors, "pair": pa.array([{"left": 1}])}

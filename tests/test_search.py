@@ -294,6 +294,9 @@ def test_pages_have_each_row_once(cluster, table, rows, options):
         assert page == page.sort_by("_distance")
         ids += page["id"].to_pylist()
     assert sorted(ids) == list(range(600 if "filter" in options else 4000))
+    request = json.dumps(body | {"k": 0, "offset": 5}).encode()
+    file, _ = cluster.api.send("POST", f"/v1/table/{table.name}/query", request)
+    assert pa.ipc.open_file(file).read_all().num_rows == 0
 
 
 def test_distance_replaces_a_stored_column_of_its_name(cluster, database, unique_name, table, rows):

@@ -12,6 +12,7 @@
 | `TIMESTAMP` with nanoseconds, or a leap second | Exact | Truncates to its precision | |
 | `9007199254740993.0` on integers | Exact | Rounds to a float64 | |
 | A number near a tie of float32, or of float16 | Rounded once, or twice | Twice, or once | |
+| `metadata.score IN (0.1)` on a struct's float32 or float16, found by a third model | Rounded to the field's type | Compares as float64 | `nested_float_list_deletes_other_rows` |
 | A column named `current_date` | The column | The function | |
 
 **Cause.** The filter had its own reading of each literal, and no test compared it with Lance's.
@@ -19,10 +20,10 @@
 **Fix.** `filter/ambiguity.rs` refuses these, and names a spelling that means the same everywhere. Taking Lance's meaning would
 silently change programs that follow the manual of 2dfe3a81. Only the rounding to float16 was corrected. `TIMESTAMP(9)` is now parsed.
 
-A filter that Lance refuses keeps its documented meaning, such as a plain string for a time. `kind = "a"` stays a string, which pylance accepts and
+A filter that Lance refuses keeps its documented meaning, such as a plain string for a time. On a column with a zone other than UTC, that string needs an offset too. `kind = "a"` stays a string, which pylance accepts and
 LanceDB refuses. It is refused on the left of an operator, where a misspelled column is likelier than a string.
 
-**Tests.** The four cases, and `test_filter_model.py`, which compares searches, counts and deletes on 55 columns. It fails on 2dfe3a81 with its first seed,
+**Tests.** The five cases, and `test_filter_model.py`, which compares searches, counts and deletes on each type, as a column and as a field of a struct. It fails on 2dfe3a81 with its first seed,
 and passed 40 seeds of 600 filters. The next section has the expected failures `lance_filter_on_two_lists_selects_nulls` and `json_infinity_differs_in_lance_scan`.
 
 **Cost.** Those filters are refused.

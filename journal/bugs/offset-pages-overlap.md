@@ -11,3 +11,5 @@ follow them, whatever their distances, so no earlier page would change. Probes t
 
 **Cost.** Two scans for a page with an offset, and a deep page has the recall of the first page's probes. `SearchRequest` has a field `offset`, which a node of
 2dfe3a81 ignores. Pages can still differ while a node loads an index or assigns new rows, or if a sign code skips a row in one search only.
+
+**Open.** The last is the expected failure `sign_codes_overlap_pages`, in which a model saw 1 and 2 of 300 queries overlap. The threshold of the sign codes depends on `k + offset`. No fix was tried.

@@ -8,6 +8,9 @@ indexes of different metrics, the default changed back and forth.
 **Fix.** A request counts, in place of the index that it will replace. If the column's indexes differ, a search must set `metric`. The oldest index was the
 other option, but no order survives a rebuild, and the first name would let a new index change the default silently.
 
+A model then found that a request which can never be built refused every default search [`unbuildable_index_request_breaks_searches`]. So beside a built index,
+an additional one counts only once it is built, and a request with `hamming` or an invalid `num_sub_vectors` never counts. A replacement whose build fails for another reason still sets the metric.
+
 **Tests.** `cases/indexes/pending_index_searches_with_l2.py`, and `test_default_metric_is_that_of_a_requested_index_and_must_be_unique`.
 
 **Cost.** While an index with a new metric is pending, a default search compares all rows, and is refused above 2 GiB of vectors.

@@ -119,17 +119,24 @@ pub fn list_vector_segments<'a>(
 }
 
 /// The name and the metric of each vector index that is requested for the top-level column `column_name`,
-/// and is not built yet. A rebuild keeps the metric of its segments, and is left out.
+/// and is not built yet. A rebuild keeps the metric of its segments, and is left out. So is a request that
+/// cannot be built on floats of `dimension`.
 pub fn list_requested_metrics(
     state: &TableState,
     column_name: &str,
+    dimension: usize,
 ) -> Result<Vec<(String, String)>> {
     if !may_have_requests(&state.definition) {
         return Ok(Vec::new());
     }
     let requests = list_requests(&state.definition)?.into_iter().filter(|(_, request)| {
+        let options = &request.vector_options;
+        let sub_vector_count =
+            options.num_sub_vectors.filter(|_| request.index_type.ends_with("_PQ"));
         request.is_vector_index()
             && !request.is_rebuild
+            && options.metric.as_deref() != Some("hamming")
+            && sub_vector_count.is_none_or(|count| dimension.is_multiple_of(count as usize))
             && parse_field_path(&request.column).is_ok_and(|path| path == [column_name])
     });
     Ok(requests

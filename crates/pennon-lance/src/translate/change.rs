@@ -13,7 +13,7 @@ use pennon_core::{
 use prost::Message;
 use roaring::{RoaringBitmap, RoaringTreemap};
 
-use crate::definition::decode_definition;
+use crate::{definition::decode_definition, fragment::decode_file_message};
 
 /// A commit that writes or deletes more rows lists neither rows nor keys. It then conflicts with
 /// every write in flight, but its catalog record stays small.
@@ -82,10 +82,12 @@ pub(super) fn list_replaced_columns(
     Ok(list_columns(parent)?.difference(&kept_columns).map(|column| column.0.clone()).collect())
 }
 
-/// The value of [`Change::renamed_columns`], for a commit that is no overwrite.
+/// The value of [`Change::renamed_columns`], for a commit that is no overwrite. Lance reuses the id of
+/// a dropped field, but only once no data file holds it. So the files identify a column.
 pub(super) fn list_renamed_columns(
     parent: &TableState,
     state: &TableState,
+    is_rollback: bool,
 ) -> Result<Vec<(String, String)>> {
     if parent.definition.schema_hash == state.definition.schema_hash {
         return Ok(Vec::new());
@@ -93,16 +95,43 @@ pub(super) fn list_renamed_columns(
     let columns = list_columns(state)?.into_iter();
     let mut new_names: HashMap<_, _> =
         columns.map(|(name, id, logical_type)| ((id, logical_type), name)).collect();
-    let find_rename = |(old_name, id, logical_type): (String, i32, String)| {
+    let find_new_name = |(old_name, id, logical_type): (String, i32, String)| {
         let new_name = new_names.remove(&(id, logical_type))?;
-        let had_name = |state: &TableState, name: &String| {
-            state.definition.former_field_names.iter().any(|it| it.0 == id && it.1 == *name)
-        };
-        // A rollback can also bring back a dropped column whose id Lance has reused.
-        let is_rename = had_name(state, &old_name) || had_name(parent, &new_name);
-        (is_rename && old_name != new_name).then_some((old_name, new_name))
+        (old_name != new_name).then_some((id, (old_name, new_name)))
     };
-    Ok(list_columns(parent)?.into_iter().filter_map(find_rename).collect())
+    let mut renames: Vec<_> = list_columns(parent)?.into_iter().filter_map(find_new_name).collect();
+    if !renames.is_empty() {
+        let (kept_field_ids, written_field_ids) = partition_stored_field_ids(parent, state)?;
+        // Any number of drops and overwrites may lie between a rollback and its target.
+        renames.retain(|(id, _)| match is_rollback {
+            true => kept_field_ids.contains(id),
+            false => !written_field_ids.contains(id),
+        });
+    }
+    Ok(renames.into_iter().map(|(_, names)| names).collect())
+}
+
+/// The field ids that a data file of `state` holds: first where it also holds them in `parent`, then
+/// where it does not. An id can be in both sets.
+fn partition_stored_field_ids(
+    parent: &TableState,
+    state: &TableState,
+) -> Result<(HashSet<i32>, HashSet<i32>)> {
+    let (mut kept_ids, mut written_ids) = (HashSet::new(), HashSet::new());
+    for (fragment_id, new) in &state.fragments {
+        let old_files =
+            parent.fragments.get(fragment_id).map_or(&[][..], |old| &old.fragment.files);
+        for file in &new.fragment.files {
+            let mut old_ids = HashSet::<i32>::new();
+            for old in old_files.iter().filter(|old| old.get_identity() == file.get_identity()) {
+                old_ids.extend(decode_file_message(&old.lance_metadata)?.fields);
+            }
+            for id in decode_file_message(&file.lance_metadata)?.fields {
+                if old_ids.contains(&id) { &mut kept_ids } else { &mut written_ids }.insert(id);
+            }
+        }
+    }
+    Ok((kept_ids, written_ids))
 }
 
 /// The name, the field id and the type of each top-level column.

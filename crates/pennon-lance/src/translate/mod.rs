@@ -111,6 +111,8 @@ pub struct TranslatedCommit {
     pub new_keys: KeyList,
     /// The versions after it must all be retained: Lance 14 finds no conflict with an expired one.
     pub dependency_version: Option<Version>,
+    /// The version that it rolls back to.
+    pub rollback_version: Option<Version>,
     /// Whether its new files may derive from the rows of the version that it read.
     pub is_edit: bool,
     /// Whether the client's manifest lacks the primary key, the row ids or the opt-out from them of
@@ -280,7 +282,7 @@ pub async fn translate_manifest(
     change.is_backfill = is_backfill(parent, &state)?;
     change.replaced_column_names = list_replaced_columns(parent, &state, is_overwrite)?;
     if !is_overwrite {
-        change.renamed_columns = list_renamed_columns(parent, &state)?;
+        change.renamed_columns = list_renamed_columns(parent, &state, is_rollback)?;
     }
     change.staged_manifest_bytes = manifest_file.len() as u32;
     if is_rollback {
@@ -353,6 +355,7 @@ pub async fn translate_manifest(
     Ok(TranslatedCommit {
         intent: Intent::Lance { parent_version, change, transaction, is_row_level },
         dependency_version,
+        rollback_version: is_rollback.then_some(base.version),
         is_edit: permissions.is_edit(),
         needs_reload,
         index_correction,

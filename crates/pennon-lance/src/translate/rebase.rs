@@ -137,6 +137,7 @@ pub async fn translate_row_transaction(
         intent: Intent::Write(write),
         new_keys,
         dependency_version: None,
+        rollback_version: None,
         is_edit: !transaction.is_append(),
         needs_reload: false,
         index_correction: None,

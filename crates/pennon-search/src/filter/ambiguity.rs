@@ -1,6 +1,9 @@
 //! Finds the names and literals for which pylance or LanceDB would select other rows than Pennon.
 
-use arrow::datatypes::{DataType, Schema};
+use arrow::{
+    array::{Array, AsArray},
+    datatypes::{DataType, Float32Type, Schema},
+};
 use pennon_core::{Result, error};
 use sqlparser::ast::{Expr, Ident, Value};
 
@@ -87,6 +90,18 @@ pub(super) fn find_literal_ambiguity(literal: &Literal, column_type: &DataType) 
         }
         _ => None,
     }
+}
+
+/// Lance compares a field of a struct with an `IN` list as float64, and rounds no number to the field's
+/// type. `value` is `expression` in the compared type, which is float32 for a float16 too.
+pub(super) fn find_nested_list_ambiguity(expression: &Expr, value: &dyn Array) -> Option<String> {
+    let rounded = f64::from(value.as_primitive_opt::<Float32Type>()?.value(0));
+    let Literal::Number(digits) = Literal::from_expression(expression)? else { return None };
+    (digits.parse() != Ok(rounded)).then(|| {
+        format!(
+            "in an IN list on a field of a struct, Lance does not round {digits:.100} to the field's {rounded:?}; write that number, or comparisons with = and OR"
+        )
+    })
 }
 
 /// Lance rounds every number but a 64-bit integer to a float64, which may pass or reach an integer.

@@ -11,7 +11,8 @@ use sqlparser::ast::{BinaryOperator, Expr, Ident, InTarget, UnaryOperator};
 use super::{
     ColumnPath, Filter, Operator, Predicate,
     ambiguity::{
-        find_literal_ambiguity, find_name_ambiguity, find_quoting_ambiguity, refuse_ambiguity,
+        find_literal_ambiguity, find_name_ambiguity, find_nested_list_ambiguity,
+        find_quoting_ambiguity, refuse_ambiguity,
     },
     columns::get_compared_type,
     convert_error,
@@ -73,6 +74,7 @@ struct BoundColumn<'a> {
     index: usize,
     field: &'a Field,
     compared_type: DataType,
+    is_nested: bool,
 }
 
 impl BoundColumn<'_> {
@@ -104,6 +106,11 @@ impl BoundColumn<'_> {
     fn bind_list(&self, list: &[Expr]) -> Result<Predicate> {
         let literals: Vec<_> =
             list.iter().map(|it| self.convert_literal(it)).collect::<Result<_>>()?;
+        if self.is_nested {
+            refuse_ambiguity(list.iter().zip(&literals).find_map(|(expression, literal)| {
+                find_nested_list_ambiguity(expression, literal.as_deref()?)
+            }))?;
+        }
         if literals.len() <= MAX_COMPARED_VALUE_COUNT || literals.iter().all(Option::is_none) {
             let compare = |literal| self.compare_literal(Operator::Equal, literal);
             return Ok(Predicate::Any(literals.into_iter().map(compare).collect()));
@@ -250,6 +257,7 @@ impl<'a> Binder<'a> {
             self.columns.push(path);
             self.columns.len() - 1
         });
-        Ok(BoundColumn { index, field, compared_type: get_compared_type(field.data_type()) })
+        let compared_type = get_compared_type(field.data_type());
+        Ok(BoundColumn { index, field, compared_type, is_nested: !child_names.is_empty() })
     }
 }

@@ -16,6 +16,7 @@ mod index_queue;
 mod lock_queue;
 mod peer;
 mod repeats;
+mod rollback_ttl;
 mod staged_commits;
 mod table_source;
 mod translate;

@@ -20,6 +20,7 @@ use pennon_proto::service::{RowSelector, VersionSelector};
 use super::{
     LanceCommitter,
     commit::retry_transient_errors,
+    rollback_ttl::mark_replaced_ttl_column,
     staged_commits::PreparedCommit,
     table_source::{CommitSource, release_lease},
 };
@@ -48,10 +49,20 @@ pub(super) async fn prepare_staged_manifest(
         let translate = async {
             let mut commit =
                 translate_manifest(&parent, manifest, keeps_own_manifest, source.clone()).await?;
+            let catalog = &source.committer.cluster.catalog;
+            // This node's copy of the cluster version lags by a heartbeat.
             if let Intent::Lance { change, .. } = &mut commit.intent
-                && !source.committer.cluster.catalog.has_cluster_version(FormatVersion::V7)
+                && !change.renamed_columns.is_empty()
+                && !catalog.has_cluster_version(FormatVersion::V7)
+                && catalog.get_status().await?.cluster_version < FormatVersion::V7 as u8
             {
                 change.renamed_columns.clear();
+            }
+            if let (Some(target_version), Intent::Lance { change, .. }) =
+                (commit.rollback_version, &mut commit.intent)
+            {
+                Box::pin(mark_replaced_ttl_column(&source, &parent, target_version, change))
+                    .await?;
             }
             if commit.is_edit {
                 source.check_files_follow_restore(&parent)?;
@@ -65,7 +76,6 @@ pub(super) async fn prepare_staged_manifest(
                 check_index_source(&source.committer, table_id, version).await?;
             }
             if let Some(correction) = commit.index_correction.take() {
-                let catalog = &source.committer.cluster.catalog;
                 let transaction_id = catalog.new_transaction_id();
                 let intent = correction.build_commit(&parent, transaction_id)?;
                 catalog.commit(CommitRequest { transaction_id, table_id, intent }).await?;

@@ -327,7 +327,11 @@ async fn find_nearest_rows(
     offset: u32,
 ) -> Result<NearestRows> {
     let SearchQuery { vector, k, nprobes, .. } = request;
-    ensure!(*k > offset && *nprobes != Some(0), InvalidInput, "k and nprobes must be at least 1");
+    ensure!(
+        *k >= offset.max(1) && *nprobes != Some(0),
+        InvalidInput,
+        "k and nprobes must be at least 1"
+    );
     ensure!(*k <= MAX_K, LimitExceeded, "k is {k}, over the limit of {MAX_K}; {ENGINE_ADVICE}");
     let schemas = &table.source.schemas;
     let projection = request.columns.as_deref().map(|columns| schemas.get_projection(columns));
@@ -350,7 +354,7 @@ async fn find_nearest_rows(
     let plan_name = if plan.segments.is_empty() { "exact" } else { "index" };
     metrics::counter!("pennon_searches_total", "plan" => plan_name).increment(1);
     let mut nprobes = nprobes.map(|count| count as usize);
-    if offset > 0 && !plan.segments.is_empty() {
+    if (1..*k).contains(&offset) && !plan.segments.is_empty() {
         // More probes than the first page had would find nearer rows, which move its rows to this one.
         let mut first_page = NearestRows::new((k - offset) as usize, 0, None);
         let rank =

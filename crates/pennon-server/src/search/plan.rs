@@ -49,7 +49,11 @@ pub async fn find_default_metric(
     segments: &[VectorSegment<'_>],
 ) -> Result<Metric> {
     let column_name = table.source.schemas.codec.get_schema().field(column.index).name();
-    let requests = list_requested_metrics(&table.state, column_name)?;
+    let mut requests = list_requested_metrics(&table.state, column_name, column.dimension)?;
+    // A build may fail for good, so an additional index counts only once it is built.
+    requests.retain(|(name, _)| {
+        segments.is_empty() || segments.iter().any(|segment| segment.index.name == *name)
+    });
     let mut metrics = BTreeMap::<&str, Metric>::new();
     for (index_name, metric_name) in &requests {
         metrics.insert(index_name, metric_name.parse()?);

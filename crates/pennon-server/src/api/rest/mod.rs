@@ -244,13 +244,15 @@ fn build_router(services: Arc<Services>) -> Router<Service> {
         .layer(middleware::from_fn(log_request))
 }
 
-/// LanceDB's `db://` client reports every 404 as a missing table, without the message.
+/// LanceDB's `db://` client reports every 404 as a missing table, without the message. Only its
+/// `checkout` takes that of `describe` for a missing version.
 async fn adapt_status_for_lancedb(uri: Uri, mut response: Response) -> Response {
     use pennon_core::{Error, ErrorKind::*};
-    if let Some(Error { kind: ColumnNotFound | VersionNotFound | NotFound, .. }) =
+    if let Some(Error { kind: kind @ (ColumnNotFound | VersionNotFound | NotFound), .. }) =
         response.extensions().get()
         && uri.path().starts_with("/v1/table/")
         && uri.path().ends_with('/')
+        && !(*kind == VersionNotFound && uri.path().ends_with("/describe/"))
     {
         *response.status_mut() = StatusCode::BAD_REQUEST;
     }
