@@ -1,11 +1,11 @@
 //! A hash of the values of rows. It does not depend on how they are split into record batches, on
 //! the order of their columns, on their layout in Arrow, or on the bytes under a null.
 
-use std::ops::Range;
+use std::{cell::Cell, ops::Range, rc::Rc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch, downcast_dictionary_array, downcast_run_array},
-    datatypes::{ArrowNativeType, DataType, FieldRef},
+    datatypes::{ArrowNativeType, DataType, Fields},
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -17,16 +17,12 @@ use crate::{lists::ListRanges, types::get_element_field};
 /// The low 64 bits are the hash that every release computes, in which the names of nested fields
 /// can cancel out. The high 64 bits cover the nesting, and stay those of `seed` without a struct.
 pub fn hash_rows(batch: &RecordBatch, seed: u128) -> u128 {
-    let columns = batch.schema_ref().fields().iter().zip(batch.columns());
-    let hash_row = build_struct_hasher(columns.clone(), |seed, _| seed);
+    let fields = batch.schema_ref().fields();
+    let has_struct = fields.iter().any(|field| contains_struct(field.data_type()));
+    let nesting = NestingHash::new(Cell::new(((seed >> 64) as u64).max(has_struct.into())));
+    let hash_row = build_struct_hasher(fields, batch.columns(), &nesting);
     let value_hash = (0..batch.num_rows()).fold(seed as u64, hash_row);
-    let nested_columns = columns.filter(|(field, _)| contains_struct(field.data_type()));
-    let mut nesting_hash = (seed >> 64) as u64;
-    if nested_columns.clone().next().is_some() {
-        let hash_row = build_struct_hasher(nested_columns, hash_number);
-        nesting_hash = (0..batch.num_rows()).fold(nesting_hash, hash_row);
-    }
-    u128::from(nesting_hash) << 64 | u128::from(value_hash)
+    u128::from(nesting.get()) << 64 | u128::from(value_hash)
 }
 
 fn contains_struct(data_type: &DataType) -> bool {
@@ -38,8 +34,8 @@ fn contains_struct(data_type: &DataType) -> bool {
     }
 }
 
-/// Continues a hash at the start of a struct, with its number of fields.
-type StructDelimiter = fn(u64, usize) -> u64;
+/// Each valid struct continues it, with the hash of the preceding values and its number of fields.
+type NestingHash = Rc<Cell<u64>>;
 
 /// Continues a hash with the value at an index.
 type ValueHasher = Box<dyn Fn(u64, usize) -> u64>;
@@ -52,25 +48,25 @@ fn hash_null(seed: u64) -> u64 {
     xxh3_64_with_seed(b"null", !seed)
 }
 
-fn build_struct_hasher<'a>(
-    columns: impl Iterator<Item = (&'a FieldRef, &'a ArrayRef)>,
-    delimiter: StructDelimiter,
+fn build_struct_hasher(
+    fields: &Fields,
+    columns: &[ArrayRef],
+    nesting: &NestingHash,
 ) -> ValueHasher {
-    let mut columns: Vec<_> = columns.map(|(field, column)| (field.name(), column)).collect();
+    let mut columns: Vec<_> = fields.iter().map(|field| field.name()).zip(columns).collect();
     columns.sort_by_key(|(name, _)| *name);
     let hashers: Vec<_> = (columns.into_iter())
         .map(|(name, column)| {
-            (xxh3_64_with_seed(name.as_bytes(), 0), build_hasher(column, delimiter))
+            (xxh3_64_with_seed(name.as_bytes(), 0), build_hasher(column, nesting))
         })
         .collect();
     Box::new(move |seed, index| {
-        let seed = delimiter(seed, hashers.len());
         hashers.iter().fold(seed, |seed, (name_hash, hasher)| hasher(seed ^ name_hash, index))
     })
 }
 
-fn build_hasher(array: &ArrayRef, delimiter: StructDelimiter) -> ValueHasher {
-    let hasher = build_valid_value_hasher(array, delimiter);
+fn build_hasher(array: &ArrayRef, nesting: &NestingHash) -> ValueHasher {
+    let hasher = build_valid_value_hasher(array, nesting);
     let Some(nulls) = array.nulls().cloned() else { return hasher };
     Box::new(
         move |seed, index| {
@@ -79,7 +75,7 @@ fn build_hasher(array: &ArrayRef, delimiter: StructDelimiter) -> ValueHasher {
     )
 }
 
-fn build_valid_value_hasher(array: &ArrayRef, delimiter: StructDelimiter) -> ValueHasher {
+fn build_valid_value_hasher(array: &ArrayRef, nesting: &NestingHash) -> ValueHasher {
     use DataType::*;
     macro_rules! build_bytes_hasher {
         ($values:expr) => {{
@@ -103,18 +99,23 @@ fn build_valid_value_hasher(array: &ArrayRef, delimiter: StructDelimiter) -> Val
         BinaryView => build_bytes_hasher!(array.as_binary_view()),
         FixedSizeBinary(_) => build_bytes_hasher!(array.as_fixed_size_binary()),
         Struct(fields) => {
-            build_struct_hasher(fields.iter().zip(array.as_struct().columns()), delimiter)
+            let hasher = build_struct_hasher(fields, array.as_struct().columns(), nesting);
+            let (nesting, field_count) = (nesting.clone(), fields.len());
+            Box::new(move |seed, index| {
+                nesting.set(hash_number(nesting.get() ^ seed, field_count));
+                hasher(seed, index)
+            })
         }
         Dictionary(..) => downcast_dictionary_array!(array => {
-            let (keys, hasher) = (array.keys().clone(), build_hasher(array.values(), delimiter));
+            let (keys, hasher) = (array.keys().clone(), build_hasher(array.values(), nesting));
             Box::new(move |seed, index| hasher(seed, keys.value(index).as_usize()))
         }, _ => unreachable!("the array is a dictionary")),
         RunEndEncoded(..) => downcast_run_array!(array => {
-            let (run_ends, hasher) = (array.run_ends().clone(), build_hasher(array.values(), delimiter));
+            let (run_ends, hasher) = (array.run_ends().clone(), build_hasher(array.values(), nesting));
             Box::new(move |seed, index| hasher(seed, run_ends.get_physical_index(index)))
         }, _ => unreachable!("the array is run-end encoded")),
         _ => match ListRanges::new(array) {
-            Some(lists) => build_list_hasher(lists, delimiter),
+            Some(lists) => build_list_hasher(lists, nesting),
             // The type is `Null`, or a union, which no table accepts.
             None => Box::new(|seed, _| hash_null(seed)),
         },
@@ -132,9 +133,9 @@ fn build_primitive_hasher(array: &ArrayRef) -> Option<impl Fn(u64, Range<usize>)
     })
 }
 
-fn build_list_hasher(lists: ListRanges, delimiter: StructDelimiter) -> ValueHasher {
+fn build_list_hasher(lists: ListRanges, nesting: &NestingHash) -> ValueHasher {
     let (hash_element, hash_range) =
-        (build_hasher(&lists.elements, delimiter), build_primitive_hasher(&lists.elements));
+        (build_hasher(&lists.elements, nesting), build_primitive_hasher(&lists.elements));
     let nulls = lists.elements.nulls().cloned();
     Box::new(move |seed, index| {
         let range = lists.get_range(index);

@@ -76,3 +76,14 @@ fn low_half_of_the_hash_is_that_of_format_version_6() {
         (1643894479161081919, 5020694576142578669)
     );
 }
+
+#[test]
+fn null_struct_hashes_like_a_value_of_the_null_type() {
+    let numbers: ArrayRef = Arc::new(Int32Array::from(vec![7]));
+    let hash_beside_struct = |column| {
+        let columns = [("a", column), ("b", build_struct("c", numbers.clone(), true))];
+        hash_rows(&RecordBatch::try_from_iter(columns).unwrap(), 0)
+    };
+    let null_struct = build_struct("c", numbers.clone(), false);
+    assert_eq!(hash_beside_struct(null_struct), hash_beside_struct(Arc::new(NullArray::new(1))));
+}
