@@ -13,3 +13,6 @@ A write that uses up its attempts without the primary's lock fails with `Unavail
 ## Cost
 
 None. The write still makes all its attempts first.
+
+The first form of this fix also turned the `Conflict` of a table that is being deregistered into `OutcomeUnknown`, while its primary was dead.
+`test_crash_in_a_deregistration_loses_nothing_and_the_table_thaws` showed that in CI. Now only a rejection that has a winner counts.

@@ -326,7 +326,7 @@ impl<'a> Write<'a> {
                 Err(error) if is_lost_race(&error) => {
                     // A delete has no files, which another schema could invalidate.
                     let file_schemas = (effect != Effect::Delete).then_some(schemas);
-                    if !self.may_retry(file_schemas, attempt_count).await? {
+                    if !self.may_retry(&error, file_schemas, attempt_count).await? {
                         self.reserve_for_retry(claim, &error, None);
                         return Err(error);
                     }
@@ -339,12 +339,19 @@ impl<'a> Write<'a> {
 
     /// Call it after a lost race, with the schema of the staged files. Afterwards this node holds
     /// the winner.
-    pub async fn may_retry(&self, schemas: Option<&Schemas>, attempt_count: usize) -> Result<bool> {
+    pub async fn may_retry(
+        &self,
+        rejection: &Error,
+        schemas: Option<&Schemas>,
+        attempt_count: usize,
+    ) -> Result<bool> {
         self.pass_read_barrier().await?;
         self.transaction.start_attempt()?;
         self.check_backfills().await?;
+        // A lock prevents only a rejection that has a winner, and not that of a frozen table.
+        let lacks_lock = rejection.conflict.is_some() && self.lacks_primary_lock.load(Relaxed);
         ensure!(
-            attempt_count < MAX_ATTEMPT_COUNT || !self.lacks_primary_lock.load(Relaxed),
+            attempt_count < MAX_ATTEMPT_COUNT || !lacks_lock,
             Unavailable,
             "node {} cannot lock the keys on the table's primary, and the write has lost {attempt_count} attempts to other writes of them; repeat it on another node",
             self.writer.cluster.info.id

@@ -69,7 +69,7 @@ impl Write<'_> {
             });
             match submission {
                 Err(error) if is_lost_race(&error) => {
-                    if !self.may_retry(None, attempt_count).await? {
+                    if !self.may_retry(&error, None, attempt_count).await? {
                         claim.into_iter().for_each(|it| self.reserve_for_retry(it, &error, None));
                         return Err(error);
                     }

@@ -176,7 +176,7 @@ impl Write<'_> {
             }
             match result? {
                 Err(error) if is_lost_race(&error) => {
-                    if !self.may_retry(Some(stager.schemas), attempt_count).await? {
+                    if !self.may_retry(&error, Some(stager.schemas), attempt_count).await? {
                         self.reserve_for_retry(claim, &error, None);
                         return Err(error);
                     }

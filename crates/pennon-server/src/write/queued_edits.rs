@@ -89,7 +89,7 @@ impl Write<'_> {
                 return Err(error);
             }
             metrics::counter!("pennon_restaged_edits_total").increment(1);
-            if !self.may_retry(Some(stager.schemas), attempt_count).await? {
+            if !self.may_retry(&error, Some(stager.schemas), attempt_count).await? {
                 self.reserve_for_retry(claim, &error, None);
                 return Err(error);
             }
