@@ -1,4 +1,4 @@
-//! The conditional PUTs and the bulk deletions that the store did not answer, and may yet apply.
+//! The PUTs and the bulk deletions that the store did not answer, and may yet apply.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,13 +7,14 @@ use std::time::Duration;
 use object_store::client::{HttpError, HttpErrorKind};
 use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::Store;
 use crate::error::find_reply;
 
 /// How long after its connection has closed a request is assumed to be able to take effect.
 pub const LATE_WRITE_LIFETIME: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct LateWrites {
@@ -22,6 +23,14 @@ pub(crate) struct LateWrites {
 }
 
 impl LateWrites {
+    fn get_remaining_duration(&self, prefix: &str) -> Duration {
+        let expiries = self.expiries.lock();
+        let entries = expiries.range(prefix.to_owned()..);
+        let entries = entries.take_while(|(key, _)| key.starts_with(prefix));
+        let expires_at = entries.map(|(_, expires_at)| *expires_at).max();
+        expires_at.map_or(Duration::ZERO, |expires_at| expires_at - Instant::now())
+    }
+
     /// Records `key` if `attempt` is dropped, or fails without an answer from the store.
     pub async fn track_attempt<T>(
         self: Arc<Self>,
@@ -54,10 +63,19 @@ impl Store {
     /// For how much longer an unanswered conditional PUT or bulk deletion of this client may change a
     /// key under `prefix`. A bulk deletion counts under its first key.
     pub fn get_late_write_duration(&self, prefix: &str) -> Duration {
-        let expiries = self.late_writes.expiries.lock();
-        let entries = expiries.range(prefix.to_owned()..);
-        let entries = entries.take_while(|(key, _)| key.starts_with(prefix));
-        let expires_at = entries.map(|(_, expires_at)| *expires_at).max();
-        expires_at.map_or(Duration::ZERO, |expires_at| expires_at - Instant::now())
+        self.late_writes.get_remaining_duration(prefix)
+    }
+
+    /// Returns once no PUT that this client has sent so far can change a key under `prefixes`. That
+    /// includes the losing attempt of a hedged PUT. Each attempt has a timeout, which bounds the wait.
+    pub async fn wait_for_late_puts(&self, prefixes: &[&str]) {
+        let have_attempts_ended = self.put_attempts.watch_tasks(());
+        while !have_attempts_ended() {
+            sleep(POLL_INTERVAL).await;
+        }
+        let durations = prefixes.iter().flat_map(|prefix| {
+            [&self.late_writes, &self.late_overwrites].map(|it| it.get_remaining_duration(prefix))
+        });
+        sleep(durations.max().unwrap_or_default()).await;
     }
 }

@@ -13,7 +13,7 @@ use object_store::{
     PutPayload,
 };
 use pennon_core::layout::SHARED_OBJECT_PREFIX;
-use pennon_core::{ErrorKind, Result, ensure, error};
+use pennon_core::{ErrorKind, Result, RunningTasks, ensure, error};
 
 use crate::bucket_requests::BucketClient;
 use crate::error::may_be_empty_object;
@@ -68,6 +68,9 @@ pub struct Store {
     pub(crate) reads: Arc<Executor>,
     pub(crate) writes: Arc<Executor>,
     pub(crate) late_writes: Arc<LateWrites>,
+    /// The unconditional PUTs, which only a purge waits for: each key is written with one content.
+    pub(crate) late_overwrites: Arc<LateWrites>,
+    pub(crate) put_attempts: RunningTasks<()>,
     /// Set once a listing has worked, so that a later refusal is not taken for a wrong setting.
     pub(crate) listing_probe: tokio::sync::OnceCell<()>,
 }
@@ -119,6 +122,8 @@ impl Store {
             reads,
             writes,
             late_writes: Arc::default(),
+            late_overwrites: Arc::default(),
+            put_attempts: RunningTasks::default(),
         }
     }
 
@@ -228,13 +233,16 @@ impl Store {
         let send = || {
             let (backend, path, payload, mode) =
                 (backend.clone(), path.clone(), payload.clone(), mode.clone());
-            let late_writes = (mode != PutMode::Overwrite).then(|| self.late_writes.clone());
+            let late_writes = match mode {
+                PutMode::Overwrite => self.late_overwrites.clone(),
+                _ => self.late_writes.clone(),
+            };
+            let attempt_guard = self.put_attempts.start_task(());
             async move {
+                // It is dropped after an unanswered attempt has been recorded.
+                let _attempt_guard = attempt_guard;
                 let put = backend.put_opts(&path, payload, mode.into());
-                match late_writes {
-                    Some(late_writes) => late_writes.track_attempt(&path, put).await.map(drop),
-                    None => put.await.map(drop),
-                }
+                late_writes.track_attempt(&path, put).await.map(drop)
             }
         };
         let request = Request { description: ("PUT", key), priority, body_size, is_hedgeable };

@@ -18,7 +18,7 @@ use super::{
 use crate::{
     leader_handle::run_all,
     ownership::claim_bucket,
-    state::{CatalogState, Record, RemovedTable, StoredObject},
+    state::{CatalogState, Record, RemovedTable, StoredObject, TableOrigin},
 };
 
 impl Cleaner<'_> {
@@ -63,6 +63,28 @@ impl Cleaner<'_> {
             self.unfence_table(table_id, removed).await?;
         }
         self.leader.sequencer.submit_record(Record::ForgetRemovedTable(table_id)).await.map(drop)
+    }
+
+    /// Deletes, without cleanup's delay, the files of the dropped tables that never got their name. No
+    /// client has read them, and neither an undrop nor a restore brings them back.
+    pub(super) async fn erase_staged_tables(&self) -> Result<()> {
+        let (state, store) =
+            (&self.leader.context.replica.clone_state(), &self.leader.context.store);
+        let mut tasks = Vec::new();
+        for (table_id, removed) in &state.removed_tables {
+            if removed.is_dropped
+                && removed.dropped_table.is_none()
+                && removed.table.origin == TableOrigin::Staging
+                && state.iter_overlapping_tables(&removed.location).all(|id| id == *table_id)
+            {
+                tasks.push(async move {
+                    let prefix = format!("{}/", removed.location);
+                    store.abort_uploads(&prefix, Priority::Maintenance).await?;
+                    self.delete_own_keys(state, removed).await
+                });
+            }
+        }
+        run_all(tasks).await
     }
 
     async fn delete_own_keys(&self, state: &CatalogState, removed: &RemovedTable) -> Result<()> {

@@ -205,7 +205,25 @@ impl CatalogState {
         self.update_table_info(table_id, |info| info.purge = Some(purge.into()));
         self.pending_purges.insert(table_id, purge);
         self.erase_logged_keys(table_id);
+        if is_version_7 {
+            self.drop_staged_tables(table_id, upload_floor_ms)?;
+        }
         self.truncate_deregistered_histories(table_id)
+    }
+
+    /// A creation or overwrite of the table's name that began before `upload_floor_ms` may have uploaded
+    /// the same rows. Once it cannot be published, the leader may delete its files.
+    fn drop_staged_tables(&mut self, table_id: TableId, upload_floor_ms: u64) -> Result<()> {
+        let name = &self.get_table_info(table_id)?.name;
+        let staged_tables = (self.metadata.table_ids.range(name.build_staged_name(TableId(0))..))
+            .take_while(|(other, _)| other.parse_staged_name().as_ref() == Some(name));
+        for staged_id in Vec::from_iter(staged_tables.map(|(_, id)| *id)) {
+            if self.tables.get(&staged_id).is_some_and(|it| it.added_at_ms < upload_floor_ms) {
+                self.outcomes.redact_rejections(staged_id);
+                self.remove_table(staged_id, true)?;
+            }
+        }
+        Ok(())
     }
 
     /// The directory may have left the catalog and come back. Its earlier record lasts for some minutes.

@@ -20,7 +20,7 @@ use pennon_rows::write_ipc_stream;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Caller, Transaction, Writer, input::Input, staging::FileStager};
-use crate::pages::Schemas;
+use crate::{pages::Schemas, runtime::UploadingTask};
 
 /// Asks a creation to replace the table that has its name.
 pub struct Overwrite {
@@ -81,6 +81,9 @@ async fn create_table_from_input(
     let (schemas, schema_hash) = (Arc::new(Schemas::new(&definition)?), definition.schema_hash);
 
     let catalog = &writer.cluster.catalog;
+    // A purge of the table that has the name waits for this write, and then drops the staged table.
+    let _task_guard = (catalog.read_metadata(|it| it.table_ids.get(&name).copied()))
+        .map(|id| writer.runtime.uploading_tasks.start_task((id, UploadingTask::Write)));
     let execute_step = |step_id: TransactionId, command| async move {
         // The namespace may have passed to another tenant, which revoked the caller's key.
         transaction.get_caller().refresh_grants(catalog).await?;

@@ -202,6 +202,10 @@ async fn write_input(
     input.start_hashing(writer, transaction, hash_options(options)).await?;
     transaction.skip_landed_input(&mut input).boxed().await?;
     let write = Write::start(writer, transaction, options).await?;
+    // A purge that starts after this check waits for `write`.
+    if writer.may_precede_purge(options.table_id, transaction.started_at_ms) {
+        transaction.skip_decided_input(&mut input).boxed().await?;
+    }
     write.insert_rows(mode, input).boxed().await
 }
 

@@ -2,7 +2,10 @@
 
 use std::{
     fmt::Display,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -64,7 +67,7 @@ pub struct Writer {
     pub(crate) fence_new_table: FenceNewTable,
     pub(super) cluster: Arc<ClusterView>,
     pub(super) runtime: Arc<NodeRuntime>,
-    pub(super) store: Arc<Store>,
+    pub(crate) store: Arc<Store>,
     pub(super) pages: Arc<PageStore>,
     pub(super) tables: Arc<TableRegistry>,
     pub(super) fetcher: Arc<Fetcher>,
@@ -82,9 +85,24 @@ pub struct Writer {
     pub(super) upload_comparison: tokio::sync::Mutex<Option<(Instant, bool)>>,
     pub(super) remote_claims: RemoteClaims,
     table_states: Mutex<HashMap<TableId, Arc<TableWriteState>>>,
+    /// When a purge last waited for this node's uploads. The metadata has a purge only from its commit.
+    purge_time_ms: AtomicU64,
 }
 
 impl Writer {
+    pub(crate) fn record_purge_time(&self) {
+        self.purge_time_ms.fetch_max(self.cluster.catalog.get_time_ms(), Ordering::SeqCst);
+    }
+
+    /// Whether a write of the table that began at `time_ms` may have rows that a purge erases.
+    pub(super) fn may_precede_purge(&self, table_id: TableId, time_ms: u64) -> bool {
+        time_ms < self.purge_time_ms.load(Ordering::SeqCst)
+            || self.cluster.catalog.read_metadata(|metadata| {
+                let purge = metadata.tables.get(&table_id).and_then(|info| info.purge.as_ref());
+                purge.is_some_and(|purge| time_ms < purge.upload_floor_ms)
+            })
+    }
+
     #[expect(clippy::too_many_arguments, reason = "one for each service that it uses")]
     pub fn new(
         config: &CacheConfig,
@@ -126,6 +144,7 @@ impl Writer {
             upload_comparison: Default::default(),
             remote_claims: RemoteClaims::default(),
             table_states: Mutex::default(),
+            purge_time_ms: AtomicU64::new(0),
             cluster,
             runtime,
             store,

@@ -143,6 +143,18 @@ impl Transaction {
         Err(self.build_landed_error())
     }
 
+    /// Fails if the id has expired, or has an outcome in the table, which [`Self::run`] then returns.
+    /// A delayed attempt would otherwise upload rows that a purge has since erased.
+    pub(super) async fn skip_decided_input(&self, input: &mut Input) -> Result<()> {
+        let outcome = self.catalog.find_transaction(self.id).await?;
+        let Some(outcome) = outcome.filter(|it| Some(it.table_id) == self.table_id) else {
+            return self.renew_id_if_due().await;
+        };
+        self.may_have_landed.fetch_or(outcome.rejection_kind.is_none(), Relaxed);
+        input.discard_segments().await?;
+        Err(self.build_landed_error())
+    }
+
     fn build_landed_error(&self) -> Error {
         error!(InvalidInput, "transaction id {} was already used", self.id)
     }

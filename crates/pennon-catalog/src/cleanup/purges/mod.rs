@@ -106,6 +106,7 @@ impl Cleaner<'_> {
             return Ok(());
         }
         claim_bucket(self.leader).await?;
+        self.erase_staged_tables().await?;
         let mut checked_purges = Vec::new();
         for purge in purges {
             match self.erase_directory(purge).await {

@@ -53,6 +53,8 @@ enum PurgeMessage {
     CloseAndWaitForUploads(TableId),
     /// As `EraseCache`, for such a node.
     CloseAndEraseCache(TableId),
+    /// To `()`, once no unanswered PUT can take effect. From cluster version 7 on.
+    WaitForLatePuts(TableId),
 }
 
 struct RunningPurge {
@@ -128,6 +130,9 @@ impl Purger {
             }
             PurgeMessage::WaitForUploads { table_id, cancels_index_builds } => {
                 encode_message(&self.wait_for_uploads(table_id, cancels_index_builds).await?)
+            }
+            PurgeMessage::WaitForLatePuts(table_id) => {
+                encode_message(&self.wait_for_late_puts(table_id).await?)
             }
             PurgeMessage::EraseCache(table_id) => {
                 let eraser = self.cache_eraser.clone();

@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use pennon_core::{
-    Error, NodeId, Result, TableId, Version, ensure, error, stored_format::FormatVersion,
+    Error, NodeId, Result, TableId, Version, ensure, error, layout, stored_format::FormatVersion,
 };
 use pennon_proto::admin::INCOMPLETE_PURGE_TEXT;
 use serde::de::DeserializeOwned;
@@ -155,7 +155,16 @@ impl Purger {
         self.wait_for_tasks(table_id, JOB_TIMEOUT).await
     }
 
+    /// A PUT that the store has not answered could otherwise write an erased object again.
+    pub(super) async fn wait_for_late_puts(&self, table_id: TableId) -> Result<()> {
+        let directory = format!("{}/", self.cluster.get_table_info(table_id).await?.location);
+        let prefixes = [directory.as_str(), layout::SHARED_OBJECT_PREFIX];
+        self.compactor.writer.store.wait_for_late_puts(&prefixes).await;
+        Ok(())
+    }
+
     async fn wait_for_tasks(&self, table_id: TableId, job_timeout: Duration) -> Result<u64> {
+        self.compactor.writer.record_purge_time();
         let tasks = &self.compactor.runtime.uploading_tasks;
         let have_jobs_ended = tasks.watch_tasks((table_id, UploadingTask::Job));
         wait_until(WRITE_TIMEOUT, tasks.watch_tasks((table_id, UploadingTask::Write))).await;

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pennon_core::{
     ErrorKind, FileId, FileLocation, Fragment, NodeId, Result, TableId, TableState, Version,
-    ensure, error,
+    ensure, error, stored_format::FormatVersion,
 };
 use pennon_lance::build_empty_commit;
 use pennon_proto::{
@@ -122,6 +122,10 @@ impl Purger {
         retry_step(|| self.export_version(table_id, first_version)).await?;
         // An earlier export may still be copying files.
         self.drain_uploads(table_id, false, faults).await?;
+        if catalog.has_cluster_version(FormatVersion::V7) {
+            let request = PurgeMessage::WaitForLatePuts(table_id);
+            self.send_to_nodes::<()>(&request, &request, faults).await?;
+        }
         // The client may have moved to another node, whose report calls the later versions retained. The
         // polls that a pause of this node has delayed arrive before the grace period ends.
         while *purge.polled_at.lock() < grace_end.into_std() {
