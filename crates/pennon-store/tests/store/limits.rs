@@ -33,7 +33,8 @@ async fn throttled_prefix_leaves_the_concurrency_of_another() {
 async fn bulk_delete_repeats_the_keys_that_were_throttled() {
     let (_directory, simulator, store) = start_store(Behavior::IDEAL, 60_000).await;
     let keys = Vec::from_iter((0..250).map(|index| format!("t/d/{index}")));
-    try_join_all(keys.iter().map(|key| store.put(key, Bytes::new(), Demand))).await.unwrap();
+    // A `Demand` PUT may be hedged, and its losing attempt may land after the deletion.
+    try_join_all(keys.iter().map(|key| store.put(key, Bytes::new(), Maintenance))).await.unwrap();
     let behavior = Behavior { prefix_rate_limit: Some([100.0; 2]), ..Behavior::IDEAL };
     simulator.set_behavior(behavior).unwrap();
     store.delete_many(&keys, Maintenance).await.unwrap();
