@@ -23,7 +23,7 @@ import time
 import traceback
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import lance
@@ -134,19 +134,24 @@ def audit_tables(cluster, recorder, directory, initial_rows, is_after_restore):
         list(executor.map(audit_one_table, TABLES.values()))
 
 
+@contextmanager
+def run_indexer(cluster):
+    variables = {"PENNON_URL": ",".join(cluster.api.urls), "PENNON_API_KEY": cluster.api.api_key}
+    command = [cluster.binary, "indexer", "--python", sys.executable, "--index-workers", "1"]
+    with (
+        (cluster.directory / "indexer.log").open("wb") as log,
+        subprocess.Popen(command, env=os.environ | variables, stdout=log, stderr=log) as indexer,
+    ):
+        try:
+            yield
+        finally:
+            indexer.terminate()
+
+
 def run_load(cluster, recorder, directory, options):
     node_ids, is_stopped = [node.id for node in cluster.caches], SPAWN.Event()
     step_count = len(list_steps(node_ids))
     with ExitStack() as stack:
-        variables = {
-            "PENNON_URL": ",".join(cluster.api.urls),
-            "PENNON_API_KEY": cluster.api.api_key,
-        }
-        log = stack.enter_context((cluster.directory / "indexer.log").open("wb"))
-        command = [cluster.binary, "indexer", "--python", sys.executable, "--index-workers", "1"]
-        indexer = subprocess.Popen(command, env=os.environ | variables, stdout=log, stderr=log)
-        stack.callback(indexer.wait)
-        stack.callback(indexer.terminate)
         processes = []
         for first_index in range(CLIENT_PROCESS_COUNT):
             indexes = range(first_index, step_count, CLIENT_PROCESS_COUNT)
@@ -183,6 +188,15 @@ def search_disks(cluster, recorder):
         client.record_text_search(spec, lambda: search_directories(directories), is_of_bucket=False)
 
 
+def purge_without_faults(cluster, recorder):
+    """A purge beside a fault may miss a node. Its repeat must succeed, and erase late uploads."""
+    client = Client(cluster.api, [], recorder, "purge", 0)
+    for spec in (spec for spec in TABLES.values() if spec.kind == "purged"):
+        require_condition(
+            lambda spec=spec: client.run_purge_step(spec).version, f"{spec.name} is purged", 300
+        )
+
+
 def record_run(options, directory):
     directory.mkdir(parents=True)
     recorder = Recorder(directory)
@@ -195,9 +209,11 @@ def record_run(options, directory):
     with cluster:
         try:
             initial_rows = create_tables(cluster.api)
-            run_load(cluster, recorder, directory, options)
-            expire_all_rows(cluster, recorder)
-            search_disks(cluster, recorder)
+            with run_indexer(cluster):
+                run_load(cluster, recorder, directory, options)
+                expire_all_rows(cluster, recorder)
+                search_disks(cluster, recorder)
+                purge_without_faults(cluster, recorder)
             print("wiping the leader and every cache", flush=True)
             leader = cluster.get_leader()
             cluster.kill(leader)

@@ -100,9 +100,9 @@ class TableModel:
             self.report_violation("gap", f"the listings start at version {first_version}")
 
     def may_be_purged(self, version, time_s):
-        """A purge that has failed may have given up any version but the head."""
+        """A purge that has failed and names no version may have given up any but the head."""
         return any(
-            version < (purge.version or self.find_ceiling(time_s))
+            version < (purge.get_first_retained_version() or self.find_ceiling(time_s))
             for purge in self.purges
             if purge.started_at < time_s
         )
@@ -405,13 +405,16 @@ class TableModel:
     def check_purges(self):
         for purge in self.purges:
             self.counts[f"purges: {purge.error_kind or 'ok'}"] += 1
-            self.counts["purges with a node down"] += bool(purge.down_node_ids)
+            self.counts["purges with a node cut off from the catalog"] += bool(purge.down_node_ids)
+            self.counts["purges that missed a node"] += bool(
+                purge.error_kind and purge.get_first_retained_version()
+            )
             if purge.error_kind not in (None, *TRANSIENT_ERROR_KINDS):
                 self.report_violation("failed-purge", purge.message, purge)
         purges = [purge for purge in self.purges if purge.version]
         for purge, read in itertools.product(purges, self.reads):
             is_later = read.started_at > purge.ended_at and not read.error_kind
-            if is_later and not purge.down_node_ids and (read.version or math.inf) < purge.version:
+            if is_later and (read.version or math.inf) < purge.version:
                 self.report_violation("purged-version-read", f"after {purge}", read)
         # A write that is in flight during the purge may upload its text again.
         last_attempt_times = {
@@ -420,12 +423,11 @@ class TableModel:
             for row in attempts[0].rows
         }
         for search in self.text_searches:
-            # The manual says to repeat a purge that lists a node, which may still upload rows.
+            # The disks are searched once every node is back, and has erased what it missed.
             times = [
                 purge.started_at
-                for purge in purges
-                if purge.ended_at < search.started_at
-                and not (search.is_of_bucket and purge.down_node_ids)
+                for purge in (purges if search.is_of_bucket else self.purges)
+                if purge.ended_at < search.started_at and purge.get_first_retained_version()
             ]
             purged_at = max(times, default=0)
             floor = self.find_floor(purged_at)

@@ -4,6 +4,7 @@ import hashlib
 import math
 import os
 import pickle
+import re
 import threading
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -166,10 +167,15 @@ class Purge(Request):
 
     down_node_ids: list[int] = field(default_factory=list)
 
+    def get_first_retained_version(self):
+        """Also that of a purge which has failed because it missed a node. Otherwise `None`."""
+        match = re.match(r"the purge is incomplete: .* the versions before (\d+),", self.message)
+        return int(match[1]) if match else self.version
+
 
 @dataclass
 class TextSearch:
-    """The texts in the bucket or on the disks. It covers the purges that had returned before it."""
+    """The texts in the bucket or on the disks. It covers the purges that had ended before it."""
 
     table_name: str
     started_at: float

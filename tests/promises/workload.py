@@ -231,6 +231,7 @@ class Client:
             return self.get_bucket_search().search_prefixes(["_pennon/", f"{location}/"])
 
         self.record_text_search(spec, search_bucket, is_of_bucket=True)
+        return purge
 
     def record_text_search(self, spec, search, is_of_bucket):
         started_at = time.time()

@@ -45,6 +45,18 @@ def search_file(path, pattern):
     return False
 
 
+def iter_file_contents(directory):
+    """Yields the path and the bytes of each range between the holes of each file."""
+    for path in pathlib.Path(directory).rglob("*"):
+        # A node may delete the file, and SEEK_DATA fails after the last range.
+        with contextlib.suppress(OSError), open(path, "rb") as file:
+            end = 0
+            while True:
+                start = os.lseek(file.fileno(), end, os.SEEK_DATA)
+                end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
+                yield str(path), os.pread(file.fileno(), end - start, start)
+
+
 def find_files(directory, pattern):
     return [str(path) for path in pathlib.Path(directory).rglob("*") if search_file(path, pattern)]
 
