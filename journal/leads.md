@@ -42,7 +42,7 @@ A model checked each suspicion against the journal, the code or real processes.
 | pyarrow 15 or NumPy 1 changes values | Not reproduced. With NumPy 1.26 and pandas 2.2, 176 tests of inputs and conversion pass on pyarrow 19. On 15.0.0, 202 of a similar set pass, and 28 fail: their errors point to types and casts that it lacks, or a missing package |
 | The repeat of a landed write gets `Unavailable` | [Fixed](bugs/unavailable-repeat-denies-landed-write.md) |
 | Writes stall if the leader's only reachable cache node lacks the store | Reproduced, and [fixed](bugs/primary-without-store-stalls-jobs.md) |
-| Two cache nodes without the store that reach different voters make the leadership alternate | Reproduced, and [open](bugs/primary-without-store-stalls-jobs.md) |
+| Two cache nodes without the store that reach different voters make the leadership alternate | Reproduced, and [fixed](bugs/primary-without-store-stalls-jobs.md) |
 | A `CompositeOperation` skips the checks of a compaction plan after a restore | By its source, Lance 15 never builds one from a plan, and pylance cannot build one, so it was not run. The checks of repacked values and of new index segments now apply to it. Its `RemoveFragment` names only an id, so a compaction that a Rust caller builds has nothing to compare |
 | An index without listed files escapes the check of file times | [Fixed](bugs/unlisted-index-files-outlive-restore.md) |
 | `inspect_edit` reserves memory while it holds a reserved manifest | No deadlock, as the wait has a timeout, but a needless refusal: [fixed](bugs/old-lance-edit-after-large-transaction.md) |
@@ -58,7 +58,7 @@ A model checked each suspicion against the journal, the code or real processes.
 | A repeated upsert omits its counts; writes wait for their timeout after a forced admission | Fixed: [counts](bugs/repeated-upsert-omits-counts.md), [the wait](bugs/forgotten-write-waits-for-timeout.md) |
 | The feed, exports and checks of repeats load large deltas unreserved | [Fixed](bugs/unreserved-deltas.md) for the last two. The feed counts a delta only after its arrival, because a wait for memory would delay every table's `latest` reads. With deletes of 72 MB of keys, two nodes of 1 GiB that started at up to 949 MiB reached 987 MiB. A much smaller node than the writer's has the open `lance_transaction_larger_than_pool` |
 | Tags, leases and scoped keys across a restore or a forced admission, with five voters | Not reproduced in five runs: a restore, one survivor behind the archive, two survivors, and three running voters with and without `--trust-disks`. Moved and deleted tags, the tagged rows after cleanup, six keys, two of them revoked, and the undrop from a dropped namespace were right. Leases ended unless the disks were trusted. Only the first two runs lost commits, which were not archived |
-| A sole voter takes a last log segment that was truncated after its sync for a torn write | Reproduced in three runs, and not fixed. With the segment cut inside a record before ten acknowledged commits, the voter started and gave the next write version 2, not 12. The commits were older than `archive_interval_ms`, but the log is compared with the archive only after a forced admission, and `force-admit` of the already admitted voter changed nothing. No promise covers it: a catalog has 3 or 5 voters, commits survive the loss of a minority of disks, and this is a rollback of all. A sole voter's refusal is documented for a corrupt record, a corrupt snapshot and a gap. The file alone cannot show the fault, because a crash can leave the same bytes. A comparison with the archive at each start could, but [would block a restart without the store](bugs/sole-voter-with-truncated-log.md) |
+| A sole voter takes a last log segment that was truncated after its sync for a torn write | Reproduced in three runs: after ten acknowledged commits, the next write got version 2, not 12. The file alone cannot show the fault, because a crash can leave the same bytes. [Fixed](bugs/sole-voter-with-truncated-log.md) for archived commits, and [open](bugs/closed-table-serves-lost-commit.md) for later ones. No promise covers a rollback of every disk |
 | A delete of 3,000,000 keys of 36 bytes gets no memory on a node of 1 GiB | [Fixed](bugs/delete-waits-for-own-message.md) |
 | With the snapshots of all three voters corrupt, `force-admit` exits with 0 and the voters keep waiting | [Fixed](bugs/forced-admission-without-membership.md): the command fails, and names `pennon restore` |
 
@@ -74,7 +74,7 @@ A model checked each suspicion against the journal, the code or real processes.
 | Recorded refusals quote names of any length | Reproduced, and [fixed](bugs/recorded-refusals-quote-long-names.md) |
 | Writes stall for 13 to 35 s if the leader reaches only two cache nodes without the store (over 50 s before) | Seen by a model, and not traced |
 | One merge failed with "the file does not exist" under faults | A stale plan gives that error: with a retention of 1 s, an overwrite and cleanup removed the sources of a delayed merge, and the table stayed right. With 1 h there was no error. A merge holds no lease, and the leader would refuse its output. A reading of cleanup found no way to delete a file of a retained version. The first run itself was not traced |
-| A stuck cold merge delays other tables' | Reproduced, and [open](bugs/stalled-merge-delays-other-tables.md) |
+| A stuck cold merge delays other tables' | Reproduced, and [fixed](bugs/stalled-merge-delays-other-tables.md) |
 | Lance commits wait for memory while they hold their message; null checks read without a limit on values | Fixed: [commits](bugs/lance-commits-wait-for-each-other.md), [null checks](bugs/null-check-exceeds-memory.md) |
 | A node that can read the store but not write it stays primary | Reproduced, and [fixed](bugs/store-refuses-only-the-primary.md) |
 | Cold scans get small misses refused | Not tried |
