@@ -307,3 +307,10 @@ A model that wrote none of the following changes reviewed them.
 | `test_time_to_live_follows_its_column` | As strict for a drop and a cast. A rename now keeps the setting, as intended. Nothing tests a rename below cluster version 7 |
 | `literals_are_compared_without_loss` | Slightly weaker: a fraction near 2^64 is now refused, since Lance rounds it, and moved to the test of refusals |
 | `test_releases.py` with the finalization; `tests/promises/erasure.py` | Stricter; as strict |
+| `abandoned_purge_expires_later_versions` | As strict. It expects the purge's new error, and compares the same version |
+| `test_interrupted_purge_is_repeated_and_returning_nodes_erase_their_disks` | Its pattern also matched a longer list of nodes. It now requires the exact list again |
+| `long_tag_blocks_deletion`, `test_closed_tables_answer_pinned_fetches_without_the_catalog`, `create_plain_tag`, `rounds_wait_only_for_the_interval_and_count_concurrent_callers` | As strict, and the causes given above fit the code. No original failure was reproduced |
+| `commit_across_version_gap_exhausts_client` | Stricter: it requires the exact error of six operations |
+| `test_create_sets_the_retention_of_a_declared_name` | **Narrower**, and the cause given above is wrong: version 1 of 12 quiet tables expired after 11 to 14 s. The test no longer sees an export release version 1. A backlog of exports on the shared cluster is likely, and not traced |
+
+`bulk_delete_repeats_the_keys_that_were_throttled` failed once under load with one object left. By inference a losing hedge of its set-up landed after the deletion, so the set-up's PUTs are no longer hedged. Nobody else has reviewed that.

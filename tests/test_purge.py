@@ -302,7 +302,7 @@ def test_interrupted_purge_is_repeated_and_returning_nodes_erase_their_disks(own
         stop_node(node, signal.SIGKILL)
 
     with pytest.raises(
-        pennon.UnavailableError, match=f"reach node {leader['id']}, {primary['id']},"
+        pennon.UnavailableError, match=f"reach node {leader['id']}, {primary['id']}, which"
     ):
         table.purge()
 

@@ -63,7 +63,9 @@ def find_files(directory, pattern):
 
 def is_incomplete(result, node_id):
     """Whether `result` is the retryable failure of a purge that names `node_id`."""
-    return isinstance(result, pennon.UnavailableError) and f"reach node {node_id}," in str(result)
+    return isinstance(result, pennon.UnavailableError) and f"reach node {node_id}, which" in str(
+        result
+    )
 
 
 class SearchableDeployment(Deployment):
