@@ -42,6 +42,7 @@ def convert_summary(name: str, summary: Json) -> lance.Index:
 
 
 def describe_index(dataset: lance.LanceDataset, name: str) -> Any:
+    """Fails if Lance cannot describe any one index of `dataset`, so prefer the job's segments."""
     [index] = [it for it in dataset.describe_indices() if it.name == name]
     return index
 

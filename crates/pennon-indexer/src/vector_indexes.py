@@ -1,7 +1,6 @@
 """Trains vector indexes, and finds the vectors that Lance cannot index."""
 
 import collections
-from typing import Any
 
 import lance
 import numpy as np
@@ -52,15 +51,20 @@ def train_index(
     return segment
 
 
-def get_requested_partition_count(index: Any) -> int | None:
-    return int(index.details.get("runtime_hints", {}).get(PARTITION_COUNT_HINT, 0)) or None
+def get_requested_partition_count(segments: list[lance.Index]) -> int | None:
+    details = segments[0].index_details
+    for number, value in decode_message(details[1] if details else b""):
+        hint = dict(decode_message(value)) if number == RUNTIME_HINTS_FIELD_NUMBER else {}
+        if hint.get(1) == PARTITION_COUNT_HINT.encode():
+            return int(hint[2])
+    return None
 
 
 def rebuild_vector_index(dataset: lance.LanceDataset, segments: list[lance.Index]) -> None:
-    """Trains the index again with its options, and its requested or current partition count."""
+    """Trains the index again with its options."""
     name = segments[-1].name
     index = describe_index(dataset, name)
-    details, requested_count = index.details, get_requested_partition_count(index)
+    details, requested_count = index.details, get_requested_partition_count(segments)
     hnsw, compression = details.get("hnsw", {}), details.get("compression", {})
     hints = details.get("runtime_hints", {})
     integer_hints = {
@@ -69,7 +73,8 @@ def rebuild_vector_index(dataset: lance.LanceDataset, segments: list[lance.Index
         if key in ("lance.ivf.sample_rate", "lance.ivf.max_iters")
     }
     partition_count = requested_count
-    if partition_count is None and index.num_rows_indexed:
+    # Given a count and no size, Lance records the mean size, which each later training would keep.
+    if partition_count is None and index.num_rows_indexed and details.get("target_partition_size"):
         partition_count = dataset.stats.index_stats(name)["indices"][0]["num_partitions"]
     options = {
         "metric": details["metric_type"],

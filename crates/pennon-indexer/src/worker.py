@@ -38,7 +38,10 @@ def create_index(
 ) -> None:
     column, index_type = request["column"], request["index_type"]
     if request["is_rebuild"]:
-        if describe_index(dataset, name).type_url.endswith("VectorIndexDetails"):
+        # Lance infers the type of a segment that has no details.
+        details = segments[-1].index_details
+        type_url = details[0] if details else describe_index(dataset, name).type_url
+        if type_url.endswith("VectorIndexDetails"):
             rebuild_vector_index(dataset, segments)
         else:
             rescan_segments(dataset, segments, list_fragment_ids(dataset))
@@ -51,9 +54,8 @@ def create_index(
         dataset.create_scalar_index(column, index_type, name=name, replace=True, **options)
 
 
-def list_covered_ids(dataset: lance.LanceDataset, name: str, uuids: set[str]) -> set[int]:
-    segments = describe_index(dataset, name).segments
-    return {id for it in segments if it.uuid in uuids for id in it.fragment_ids}
+def list_covered_ids(segments: list[lance.Index]) -> set[int]:
+    return {id for it in segments for id in it.fragment_ids}
 
 
 def run_step(
@@ -66,12 +68,12 @@ def run_step(
         merged_segment = dataset.merge_existing_index_segments(sources)
         commit_segment(dataset, merged_segment, sources, is_scan=False)
     elif step["kind"] == "rescan":
-        covered_ids = list_covered_ids(dataset, name, {it.uuid for it in sources})
+        covered_ids = list_covered_ids(sources)
         rescan_segments(dataset, sources, sorted(covered_ids & set(list_fragment_ids(dataset))))
     elif step["kind"] == "append":
         count = step["merge_count"]
         dataset.optimize.optimize_indices(index_names=[name], num_indices_to_merge=count)
-    elif get_requested_partition_count(describe_index(dataset, name)):
+    elif get_requested_partition_count(segments):
         rebuild_vector_index(dataset, segments)
     else:
         dataset.optimize.optimize_indices(index_names=[name], retrain=True)
@@ -104,7 +106,7 @@ def run_job(job: Json) -> dict[str, str]:
                 raise
             read_ids = set(list_fragment_ids(dataset))
             if step["kind"] == "append":
-                read_ids -= list_covered_ids(dataset, name, {it.uuid for it in segments})
+                read_ids -= list_covered_ids(segments)
             manifest = hide_overflowing_rows(dataset, index["columns"][0], read_ids)
             run_step(open_dataset(manifest), name, step, segments)
 

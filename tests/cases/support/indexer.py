@@ -9,9 +9,9 @@ from support.harness import BINARY, Cluster, wait_until
 os.environ.setdefault("LANCE_LOG", "error")
 
 
-def start_indexer(cluster):
+def start_indexer(cluster, python_path=sys.executable):
     environment = {**os.environ, "PENNON_URL": cluster.url, "PENNON_API_KEY": cluster.key}
-    process = subprocess.Popen([BINARY, "indexer", "--python", sys.executable], env=environment)
+    process = subprocess.Popen([BINARY, "indexer", "--python", python_path], env=environment)
     cluster.children.append(process)
     return process
 

@@ -77,9 +77,22 @@ impl BuiltSegment {
             .filter(|old| old.name == segment.name && !has_segment(&indices, old.uuid));
         let replaced_uuids = replaced_segments.map(|old| old.uuid).collect();
         let is_complete = indices.iter().filter(|it| it.name == segment.name).count() == 1;
-        let is_scanned = needs_repair(base, &segment.name)?
-            || pb::Transaction::decode(transaction)
-                .is_ok_and(|it| it.transaction_properties.contains_key(SCAN_PROPERTY));
+        let is_scanned = pb::Transaction::decode(transaction)
+            .is_ok_and(|it| it.transaction_properties.contains_key(SCAN_PROPERTY));
+        // An indexer of release 2dfe3a81 rebuilds without some options. A requested rebuild may lose
+        // those that change no result, but not those of a tokenizer.
+        let is_full_text = (message.index_details.as_ref())
+            .is_some_and(|details| details.type_url.ends_with("InvertedIndexDetails"));
+        let needs_scan = match list_requests(&base.definition)?.get(&segment.name) {
+            Some(request) => request.is_rebuild && is_full_text,
+            None => needs_repair(base, &segment.name)?,
+        };
+        ensure!(
+            is_scanned || !(needs_scan && is_complete),
+            InvalidInput,
+            "the rebuild may change the options of index {:?}; upgrade the indexer",
+            segment.name
+        );
         let (segment, base) = (segment.clone(), base.clone());
         Ok(Self { segment, replaced_uuids, is_complete, is_scanned, base })
     }

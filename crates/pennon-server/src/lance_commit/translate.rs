@@ -73,6 +73,12 @@ pub(super) async fn prepare_staged_manifest(
                     .await?;
             }
             if let Some(version) = find_index_source_version(&parent, &commit.intent)? {
+                // The versions that a purge retains have no erased row in any segment, so the
+                // segments of a rollback count as built from the first of those.
+                let purge = catalog.read_metadata(|it| it.tables.get(&table_id)?.purge.clone());
+                let version = (purge.map(|purge| purge.first_version))
+                    .filter(|first| commit.rollback_version.is_some_and(|it| it >= *first))
+                    .map_or(version, |first| first.max(version));
                 check_index_source(&source.committer, table_id, version).await?;
             }
             if let Some(correction) = commit.index_correction.take() {

@@ -12,6 +12,7 @@ use super::{
     error::{ApiResult, add_retry_hint},
     json::JsonCall,
     versions::read_table_state,
+    write_target::find_landed_table,
 };
 use crate::{api::indexing::authorize_index_change, lance_commit::IndexChange};
 
@@ -27,7 +28,12 @@ fn convert_count(name: &str, value: Option<i32>) -> Result<Option<u32>> {
 
 async fn change_index(call: &Call, name: String, request: Option<IndexRequest>) -> Result<()> {
     let transaction_id = call.get_transaction_id()?;
-    let table_id = call.resolve_table(Permission::Write).await?.id;
+    let info = call.resolve_table(Permission::Write).await;
+    let landed_table = find_landed_table(call, call.parse_transaction_id()?, info.as_deref()).await;
+    let table_id = match landed_table.map_err(|error| add_retry_hint(error, transaction_id))? {
+        Some((table_id, ..)) => table_id,
+        None => info?.id,
+    };
     let change = IndexChange { table_id, name, request, transaction_id: Some(transaction_id) };
     let result = authorize_index_change(&call.services, &call.principal, change).await;
     result.map_err(|error| add_retry_hint(error, transaction_id))

@@ -120,7 +120,7 @@ impl WriteAttempt {
 }
 
 /// The table of an earlier attempt. The flag tells whether that attempt was rejected.
-async fn find_landed_table(
+pub(super) async fn find_landed_table(
     call: &Call,
     transaction_id: Option<TransactionId>,
     resolved_info: Result<&TableInfo, &Error>,
