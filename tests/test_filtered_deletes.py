@@ -211,6 +211,35 @@ def test_rollback_over_other_changes_keeps_time_to_live(database, table):
     assert native_table.describe().ttl_column == "at"
 
 
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_second_rollback_keeps_time_to_live(database, table, is_rewritten):
+    rows = pa.table({"id": [1], "at": [int(time.time())]})
+    native_table = database.create_table(table.name, rows)
+    dataset = table.open_lance()
+    dataset.insert(rows)
+    if is_rewritten:
+        dataset.update({"id": "id + 1"})
+    target_version = dataset.version
+    dataset.insert(rows, mode="overwrite")
+    dataset.checkout_version(1).restore()
+    native_table.set_ttl("at", 86_400)
+    dataset.checkout_version(target_version).restore()
+    assert native_table.describe().ttl_column == "at"
+
+
+def test_rollback_to_a_column_of_another_branch_ends_time_to_live(database, table):
+    native_table = database.create_table(table.name, [{"id": 1}])
+    dataset = table.open_lance()
+    dataset.add_columns({"at": "id + 3600"})
+    target_version = dataset.version
+    dataset.checkout_version(1).restore()
+    table.open_lance().add_columns({"at": f"id + {int(time.time())}"})
+    native_table.set_ttl("at", 86_400)
+    table.open_lance(target_version).restore()
+    description = native_table.describe()
+    assert (description.ttl_column, description.row_count) == (None, 1)
+
+
 def test_unknown_extension_type_is_not_interpreted(database, table):
     vectors = pa.array([[1, 2]], pa.list_(pa.float32(), 2))
     columns = {"count": pa.array([1]), "point": vectors, "pair": pa.array([{"left": 1}])}

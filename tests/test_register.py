@@ -22,6 +22,8 @@ from rows import (
     upsert_rows,
 )
 
+import pennon
+
 FORMATS: dict[str, dict[str, Any]] = {
     "stable row ids": {"enable_stable_row_ids": True},
     "row addresses": {"enable_stable_row_ids": False},
@@ -255,6 +257,27 @@ def test_rollback_to_a_registered_version_keeps_the_declared_key(
         table.insert(pa.table({old_name: [1], "other": [5]}))
     dataset.insert(pa.table({old_name: [6], "other": [3]}))
     assert table.open_lance().to_table()[old_name].to_pylist() == [1, 2, 6]
+
+
+@pytest.mark.parametrize("change", ["append", "rewrite", "replacement"])
+def test_rollback_to_a_registered_version_keeps_time_to_live_of_the_same_column(
+    cluster: Cluster, table: RemoteTable, plain_table: PlainTable, change: str
+) -> None:
+    rows = pa.table({"id": [1], "at": [4_000_000_000]})
+    dataset = plain_table.write(rows, "create")
+    if change == "append":
+        plain_table.write(rows, "append")
+    else:
+        if change == "replacement":
+            dataset.drop_columns(["at"])
+        dataset.update({"id": "id + 1"})
+        if change == "replacement":
+            dataset.add_columns({"at": "id + 4000000000"})
+    table.post("register", {"location": plain_table.uri})
+    native_table = pennon.connect(cluster.url, cluster.api_key).open_table(table.name)
+    native_table.set_ttl("at", 86_400)
+    table.open_lance(1).restore()
+    assert native_table.describe().ttl_column == (None if change == "replacement" else "at")
 
 
 @pytest.mark.parametrize("old_keys", [[1, 1], [1, None]])

@@ -50,3 +50,9 @@ commit path are expiry floors, and the store's own modification times.
 | The write's age in place of its start | It depends on two monotonic clocks, and a second gain hides the backfill again |
 
 **Cost.** A node whose feed lags by over 200 ms across a backfill rejects a write that started just after it. A slow upload opens its table on the receiving node.
+
+## Open: a forwarded write loses its arrival
+
+A model found it (`forwarded_write_hides_backfill`, an expected failure). `forward_write` sends neither `arrival_version` nor the clamped start, so the primary
+records its own, later arrival. If the transaction id comes from a clock that is ahead, a backfill during the forward goes unnoticed, and the new column is stale.
+2dfe3a81 has it too. No fix was tried. One would send both values with the forward, from cluster version 7 on.

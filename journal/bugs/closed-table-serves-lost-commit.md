@@ -21,6 +21,10 @@ admission, because its indexes and packed histories may hold any lost version.
 removed or that version has left the leader's memory before the node reconnects. The same holds for a sole voter that loses synced data. It could take
 an incarnation after every crash, but each crash would then replace all table ids, end all handles and empty the caches.
 
+**Open, metadata:** A model found that a running node keeps lost renames (`rolled_back_catalog_keeps_lost_rename`, an expected failure), so two nodes return different tables for one name.
+The check covers only table commits. Once the rolled-back catalog has passed the node's `known_metadata_version`, `open_session` sends only the later changes. By reading, the same holds for drops,
+tags and API keys. 2dfe3a81 has it too. No fix was tried. One would send the full metadata in a node's first session with each leader process.
+
 **Tests:** The case `closed_table_serves_lost_commit`, and a unit test in `feed.rs`.
 
 **Cost:** One lookup for each session, and one uncontended lock for each delta on a cache node. A leader of the previous release skips the field.

@@ -17,5 +17,20 @@ and `test_rollback_over_other_changes_keeps_time_to_live`.
 
 **Cost.** A rollback passes a read barrier, and with a time to live it loads up to 1,000 deltas. The setting ends where neither proof is available.
 
-**Limit.** Two kinds of version do not record that they replaced a column by one of the same name: those that a registration imported, and a rollback
-of a table that had no time to live on it then. A rollback over only such versions keeps the setting.
+## Rollbacks and imported versions record no replacement
+
+**Found.** A model found two more losses of every row: `second_rollback_moves_ttl` and `registered_rollback_moves_ttl`.
+
+**Cause.** An empty list of replaced columns counted as proof. An imported version has no such list, and that of a rollback
+names a column of an equal schema only if it had a time to live.
+
+**Fix.** A shared data file of the column is the first proof. Otherwise the column is traced from both versions back to a common ancestor, which must have it.
+A rollback leads to its target. An overwrite, an imported version without a transaction, or a schema without the field ends the setting.
+Counting every rollback and imported version as unknown was rejected on paper: it would end the setting after any later compaction.
+
+**Tests.** The two cases, `test_second_rollback_keeps_time_to_live`, `test_rollback_to_a_column_of_another_branch_ends_time_to_live`
+and `test_rollback_to_a_registered_version_keeps_time_to_live_of_the_same_column`.
+
+**Cost.** Two more lookups of table states in a rollback with a time to live, unmeasured. No format changes.
+
+**Limit.** A node of 2dfe3a81 that commits the rollback makes no such check.

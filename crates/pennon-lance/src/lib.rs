@@ -88,12 +88,12 @@ pub use read::{
 };
 pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
 pub use stable_row_ids::build_row_id_commit;
-pub use transaction::is_rollback;
+pub use transaction::{BaseVersion, find_base_version, is_rollback};
 pub use translate::{
     BuiltSegment, HistoryTranslator, IndexCorrection, RowIdReuse, RowTransaction, TableSource,
     TranslatedCommit, build_registered_transaction_id, check_data_replacement,
-    check_overwrite_read_version, check_unique_keys, find_new_file, is_index_upkeep, recount_rows,
-    translate_manifest, translate_row_transaction,
+    check_overwrite_read_version, check_unique_keys, find_new_file, is_field_file_shared,
+    is_index_upkeep, list_columns, recount_rows, translate_manifest, translate_row_transaction,
 };
 pub use value_limit::{LimitedSource, ValueLimit};
 pub use vector_index::{

@@ -7,10 +7,13 @@ use lance_table::format::pb::{
     self,
     transaction::{self, Operation as LanceOperation, UpdateMode, rewrite::RewriteGroup},
 };
-use pennon_core::{Delta, FragmentId, Operation, Renumbering, Result, TableState};
+use pennon_core::{Delta, FragmentId, Operation, Renumbering, Result, TableState, Version};
 use prost::{Message, encoding};
 
-use crate::definition::{append_schema, append_sorted_map, decode_definition};
+use crate::{
+    build_registered_transaction_id,
+    definition::{append_schema, append_sorted_map, decode_definition},
+};
 
 // Field numbers of Lance's `Transaction` and `Overwrite` messages.
 const TRANSACTION_PROPERTIES_TAG: u32 = 4;
@@ -20,15 +23,37 @@ const OVERWRITE_SCHEMA_METADATA_TAG: u32 = 3;
 
 /// Lance's `Transaction` message without its other fields, which can be large.
 #[derive(Message)]
-struct RollbackField {
+struct BaseFields {
+    #[prost(message, optional, tag = "102")]
+    overwrite: Option<()>,
     #[prost(message, optional, tag = "106")]
     restore: Option<transaction::Restore>,
 }
 
 /// Whether `delta` is Lance's `Restore` operation.
 pub fn is_rollback(delta: &Delta) -> bool {
-    let Operation::Lance { transaction, .. } = &delta.operation else { return false };
-    RollbackField::decode(&transaction[..]).is_ok_and(|field| field.restore.is_some())
+    find_base_version(delta).is_some_and(|base| matches!(base, BaseVersion::Rollback(_)))
+}
+
+/// The version whose columns a commit inherits.
+pub enum BaseVersion {
+    Parent,
+    Rollback(Version),
+}
+
+/// `None` for an overwrite, and for an imported version without a transaction, which may be one.
+pub fn find_base_version(delta: &Delta) -> Option<BaseVersion> {
+    let Operation::Lance { transaction, .. } = &delta.operation else {
+        return Some(BaseVersion::Parent);
+    };
+    let is_imported = delta.transaction_id == build_registered_transaction_id(delta.version);
+    match BaseFields::decode(&transaction[..]).ok()? {
+        BaseFields { restore: Some(restore), .. } => {
+            Some(BaseVersion::Rollback(Version(restore.version)))
+        }
+        BaseFields { overwrite: Some(()), .. } => None,
+        _ => (!is_imported || !transaction.is_empty()).then_some(BaseVersion::Parent),
+    }
 }
 
 /// The `Transaction` message of `delta`, which produced `state`. `fragments` are the messages of

@@ -7,8 +7,8 @@ use std::{
 
 use lance_table::format::pb;
 use pennon_core::{
-    Change, DeletedRow, FileLocation, FragmentState, Result, RowAddress, TableState, Version,
-    ensure, error,
+    Change, DeletedRow, FileLocation, FragmentState, Result, RowAddress, TableDefinition,
+    TableState, Version, ensure, error,
 };
 use prost::Message;
 use roaring::{RoaringBitmap, RoaringTreemap};
@@ -78,8 +78,12 @@ pub(super) fn list_replaced_columns(
     if !is_overwrite && parent.definition.schema_hash == state.definition.schema_hash {
         return Ok(Vec::new());
     }
-    let kept_columns = if is_overwrite { BTreeSet::new() } else { list_columns(state)? };
-    Ok(list_columns(parent)?.difference(&kept_columns).map(|column| column.0.clone()).collect())
+    let kept_columns =
+        if is_overwrite { BTreeSet::new() } else { list_columns(&state.definition)? };
+    Ok(list_columns(&parent.definition)?
+        .difference(&kept_columns)
+        .map(|column| column.0.clone())
+        .collect())
 }
 
 /// The value of [`Change::renamed_columns`], for a commit that is no overwrite. Lance reuses the id of
@@ -92,14 +96,15 @@ pub(super) fn list_renamed_columns(
     if parent.definition.schema_hash == state.definition.schema_hash {
         return Ok(Vec::new());
     }
-    let columns = list_columns(state)?.into_iter();
+    let columns = list_columns(&state.definition)?.into_iter();
     let mut new_names: HashMap<_, _> =
         columns.map(|(name, id, logical_type)| ((id, logical_type), name)).collect();
     let find_new_name = |(old_name, id, logical_type): (String, i32, String)| {
         let new_name = new_names.remove(&(id, logical_type))?;
         (old_name != new_name).then_some((id, (old_name, new_name)))
     };
-    let mut renames: Vec<_> = list_columns(parent)?.into_iter().filter_map(find_new_name).collect();
+    let mut renames: Vec<_> =
+        list_columns(&parent.definition)?.into_iter().filter_map(find_new_name).collect();
     if !renames.is_empty() {
         let (kept_field_ids, written_field_ids) = partition_stored_field_ids(parent, state)?;
         // Any number of drops and overwrites may lie between a rollback and its target.
@@ -109,6 +114,11 @@ pub(super) fn list_renamed_columns(
         });
     }
     Ok(renames.into_iter().map(|(_, names)| names).collect())
+}
+
+/// Whether one data file holds `field_id` in both states, which proves that it is the same column.
+pub fn is_field_file_shared(left: &TableState, right: &TableState, field_id: i32) -> Result<bool> {
+    Ok(partition_stored_field_ids(left, right)?.0.contains(&field_id))
 }
 
 /// The field ids that a data file of `state` holds: first where it also holds them in `parent`, then
@@ -135,8 +145,8 @@ fn partition_stored_field_ids(
 }
 
 /// The name, the field id and the type of each top-level column.
-fn list_columns(state: &TableState) -> Result<BTreeSet<(String, i32, String)>> {
-    let fields = decode_definition(&state.definition)?.fields.into_iter();
+pub fn list_columns(definition: &TableDefinition) -> Result<BTreeSet<(String, i32, String)>> {
+    let fields = decode_definition(definition)?.fields.into_iter();
     let columns = fields.filter(|field| field.parent_id < 0);
     Ok(columns.map(|field| (field.name, field.id, field.logical_type)).collect())
 }

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 pub use built_segment::BuiltSegment;
 use bytes::Bytes;
+pub use change::{is_field_file_shared, list_columns};
 pub(crate) use file_fields::collect_field_ids;
 pub use files::find_new_file;
 pub(crate) use fragments::find_message;
