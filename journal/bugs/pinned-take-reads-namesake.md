@@ -22,4 +22,13 @@ the reply. A catalog that the previous release has already restored is not repai
 **Test:** The case `pinned_take_reads_namesake_after_restore`.
 
 **Cost:** A rename, an undrop and a registration wait for a GET and a PUT, which concurrent ones share. A recovery lists the table directories. The directory of a deregistered table that
-is newer than all others also counts as evidence.
+is newer than all others also counts as evidence, once cleanup has removed its fence and the catalog has forgotten it.
+
+## Faults of the first fix
+
+Another model found both.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `complete_restore_refuses_pinned_reads` | The directory of any declared or just deregistered table counted as a lost creation, so every table needed `table_id` | A declared table bounds only its own name, and the ids of deregistered tables count as known |
+| `forced_admission_misses_lost_rename` | During a slow recovery the planner marked nodes as unreachable, which raised the metadata version past the marker's | The planner starts after the recovery |

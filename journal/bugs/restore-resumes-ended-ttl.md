@@ -12,3 +12,5 @@ recovery was rejected: it needs a command to resume, and breaks the promise that
 **Test:** The case `restore_resumes_ended_ttl`.
 
 **Cost:** One archive for each call. While the leader cannot write to the store, the call gets `OutcomeUnknown`.
+
+The first fix wrote one archive for each call. Another model's case `concurrent_ttl_changes_time_out` had 231 of 300 concurrent calls time out. A call now returns once any archive has its metadata version.

@@ -138,7 +138,10 @@ impl Leader {
             recovery,
         });
         tasks.spawn_on(leader.handle.clone().run_read_rounds(), &raft);
-        tasks.spawn(leader.nodes.clone().run(leader.handle.clone()));
+        // A change of placement during a recovery would raise the metadata version past lost changes.
+        let (monitor, recovering_leader) =
+            (leader.nodes.clone().run(leader.handle.clone()), leader.clone());
+        tasks.spawn(async move { recovering_leader.recovery.wait().then(|()| monitor).await });
         for job in [
             run_renumbering(leader.handle.clone()).boxed(),
             run_cleanup(leader.handle.clone()).boxed(),
@@ -297,8 +300,14 @@ impl Leader {
         Ok(())
     }
 
+    /// Follows a change of the metadata. Concurrent changes share an archive.
     async fn archive_change(&self, description: &str) -> Result<()> {
-        let result = self.write_archive(true).await;
+        let metadata_version = self.context.replica.state.lock().metadata_version;
+        let _guard = self.archive_lock.lock().await;
+        if self.context.replica.state.lock().archive.metadata_version >= metadata_version {
+            return Ok(());
+        }
+        let result = self.write_archive_under_lock(true).await;
         result.map_err(|cause| error!(OutcomeUnknown, "the {description} is not archived: {cause}"))
     }
 
@@ -698,6 +707,10 @@ impl Leader {
 
     async fn write_archive(&self, is_requested: bool) -> Result<()> {
         let _guard = self.archive_lock.lock().await;
+        self.write_archive_under_lock(is_requested).await
+    }
+
+    async fn write_archive_under_lock(&self, is_requested: bool) -> Result<()> {
         self.check_recovered()?;
         claim_bucket_for_metadata(&self.handle, is_requested).await?;
         let archive = async {

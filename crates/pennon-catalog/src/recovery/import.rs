@@ -13,7 +13,7 @@ use pennon_core::{
 };
 use pennon_store::Priority;
 
-use super::lost_names::find_lost_head;
+use super::lost_names::record_lost_names;
 use crate::{
     archive::{ArchiveReader, ArchivedCatalog, load_catalog},
     context::Context,
@@ -121,9 +121,7 @@ impl RestorePlan {
         };
         let mut former_heads = catalog.former_heads.clone().unwrap_or_default();
         let store = &leader.context.store;
-        if let Some(version) = find_lost_head(store, &catalog, distance.incarnation_count).await? {
-            former_heads.record_lost_head(version);
-        }
+        record_lost_names(store, &catalog, distance.incarnation_count, &mut former_heads).await?;
         // Each incarnation since the object's may have assigned table ids that no archive has.
         let lost_count = distance.incarnation_count.saturating_sub(1);
         let logged_version = leader.context.replica.state.lock().metadata_version;

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use crate::{
     archive::{ArchivedCatalog, decode_untagged_block, encode_untagged_block},
     leader_handle::LeaderHandle,
+    state::FormerHeads,
 };
 
 const NAME_CHANGE_KEY: &str = "_pennon/last-name-change";
@@ -92,32 +93,41 @@ impl NameChangeRecorder {
     }
 }
 
-/// A bound on the versions that names may have had after `catalog` was archived, if it lacks a table
-/// or a change of name. `step_count` is the number of recoveries since.
-pub(super) async fn find_lost_head(
+/// Bounds the versions that names may have had after `catalog` was archived, if it lacks a table or a
+/// change of name. `step_count` is the number of recoveries since.
+pub(super) async fn record_lost_names(
     store: &Store,
     catalog: &ArchivedCatalog,
     step_count: u64,
-) -> Result<Option<Version>> {
+    former_heads: &mut FormerHeads,
+) -> Result<()> {
+    let lost_version_count = step_count.max(1) * VERSION_STEP;
+    // A declared table has a directory with or without a lost version, and its name is known.
+    let infos = catalog.metadata.tables.values();
+    for info in infos.filter(|info| !info.is_created && !info.name.is_staged()) {
+        former_heads.record_lost_name(&info.name, Version(lost_version_count));
+    }
     let file = store.get_if_present(NAME_CHANGE_KEY, Priority::Demand).await?;
     let change = file.map(|file| decode_untagged_block::<NameChange>(&file)).transpose()?;
     let max_version = match change.filter(|it| it.metadata_version > catalog.metadata_version) {
         Some(change) => change.max_version,
         None if has_lost_creation(store, catalog).await? => Version(0),
-        None => return Ok(None),
+        None => return Ok(()),
     };
-    Ok(Some(Version(max_version.0.saturating_add(step_count.max(1) * VERSION_STEP))))
+    former_heads.record_lost_head(Version(max_version.0.saturating_add(lost_version_count)));
+    Ok(())
 }
 
 /// Whether the bucket has the directory of a table that is newer than all of `catalog`, or that is
-/// only staged or declared there.
+/// only staged there.
 async fn has_lost_creation(store: &Store, catalog: &ArchivedCatalog) -> Result<bool> {
     let dropped_infos = catalog.dropped_tables.iter().map(|dropped| &dropped.info);
     let infos = Vec::from_iter(catalog.metadata.tables.values().chain(dropped_infos));
-    let pending_infos = infos.iter().filter(|info| !info.is_created || info.name.is_staged());
+    let pending_infos = infos.iter().filter(|info| info.name.is_staged());
     let pending_ids =
         BTreeSet::from_iter(pending_infos.filter_map(|it| parse_default_table_id(&it.location)));
-    let max_id = infos.iter().map(|info| info.id).max();
+    let deregistered_ids = catalog.deregistered_tables.iter().map(|table| table.table_id);
+    let max_id = infos.iter().map(|info| info.id).chain(deregistered_ids).max();
     let locations = store.list_directories(&format!("{TABLE_PREFIX}/"), Priority::Demand).await?;
     let mut ids = locations.iter().filter_map(|location| parse_default_table_id(location));
     Ok(ids.any(|id| Some(id) > max_id || pending_ids.contains(&id)))

@@ -4,7 +4,7 @@
 //! for a catalog that has kept it since its creation. In any other, every name counts as reused.
 
 use imbl::{OrdMap, OrdSet};
-use pennon_core::{TableId, TableInfo, TableState, Version};
+use pennon_core::{TableId, TableInfo, TableName, TableState, Version};
 use pennon_proto::catalog::Registration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -81,6 +81,11 @@ impl FormerHeads {
             let other_version = head.other_version.max(Some(version));
             self.heads.insert(name_hash, FormerHead { other_version, ..head });
         }
+    }
+
+    /// As [`Self::record_lost_head`], for one name.
+    pub fn record_lost_name(&mut self, name: &TableName, version: Version) {
+        self.insert_head(hash_name(name), TableId::default(), version, None);
     }
 
     /// `new_ids` has the new id of each restored table, by its old one.

@@ -58,7 +58,7 @@ pub(crate) struct DroppedTable {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DeregisteredTable {
     /// A restore keeps it, as no request can name the table.
-    table_id: TableId,
+    pub table_id: TableId,
     location: String,
     head_version: Version,
     head_timestamp_ms: u64,

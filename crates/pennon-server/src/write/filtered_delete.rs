@@ -38,6 +38,7 @@ impl Write<'_> {
         };
         let (searcher, base_version) = (&self.writer.searcher, self.options.base_version);
         let (mut matches, mut claim, mut attempt_count) = (MatchingRows::new(condition), None, 0);
+        let mut memory = self.writer.create_memory(0);
         loop {
             attempt_count += 1;
             let (version, mut row_ids) =
@@ -56,17 +57,27 @@ impl Write<'_> {
             let (rows, schemas) = (RowSelector::RowIds(row_ids), self.get_head_schemas()?);
             let key_size =
                 KeyListSize { key_count, encoded_bytes: ESTIMATED_KEY_BYTES * key_count };
-            let mut memory = self.writer.create_memory(key_size.estimate_commit_bytes(key_count));
-            let submission = run_step!(memory, async {
+            // A claim keeps its memory, since the writes that wait for its keys may hold all the rest.
+            if claim.is_none() {
+                memory = self.writer.create_memory(key_size.estimate_commit_bytes(key_count));
+            }
+            let submission = loop {
                 let mut intent = None;
                 if claim.is_none() {
-                    let lock = self.lock_deleted_rows(&schemas, &rows, &mut memory).await?;
+                    let lock =
+                        run_step!(memory, self.lock_deleted_rows(&schemas, &rows, &mut memory));
+                    let lock = lock?;
                     (claim, intent) = (Some(lock.0), lock.1);
                 }
                 let rows = (&rows, intent);
-                self.submit_rows(&schemas, Effect::Delete, &[], rows, Some(version), &mut memory)
-                    .await
-            });
+                let result = self
+                    .submit_rows(&schemas, Effect::Delete, &[], rows, Some(version), &mut memory)
+                    .await;
+                if !memory.has_shortage() {
+                    break result;
+                }
+                claim = None;
+            };
             match submission {
                 Err(error) if is_lost_race(&error) => {
                     if !self.may_retry(&error, None, attempt_count).await? {
