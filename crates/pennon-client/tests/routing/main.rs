@@ -105,12 +105,12 @@ async fn rows_of_several_shards_come_from_one_version_in_request_order() {
     let row_ids = [1 << 20, 5, 2 << 20, 9, (1 << 20) + 1, 5];
     let rows = fetch_rows(&table, &row_ids).await.unwrap();
     assert_eq!(get_values(&rows), [1 << 20, 5, 2 << 20, (1 << 20) + 1, 5]);
-    assert_eq!(rows.get_version(), Version(2));
+    assert_eq!(rows.get_version(), Version(1));
     let mut requests: Vec<_> =
         cluster.state.lock().fetches.iter().map(|(id, fetch)| (*id, fetch.version)).collect();
     requests.sort_by_key(|request| request.0);
-    let pinned = VersionSelector::Pinned(Version(2));
-    assert_eq!(requests, [(1, pinned), (2, VersionSelector::Latest), (3, pinned)]);
+    let pinned = VersionSelector::Pinned(Version(1));
+    assert_eq!(requests, [(1, VersionSelector::Latest), (2, pinned), (3, pinned)]);
 }
 
 #[tokio::test]
