@@ -312,5 +312,8 @@ A model that wrote none of the following changes reviewed them.
 | `long_tag_blocks_deletion`, `test_closed_tables_answer_pinned_fetches_without_the_catalog`, `create_plain_tag`, `rounds_wait_only_for_the_interval_and_count_concurrent_callers` | As strict, and the causes given above fit the code. No original failure was reproduced |
 | `commit_across_version_gap_exhausts_client` | Stricter: it requires the exact error of six operations |
 | `test_create_sets_the_retention_of_a_declared_name` | **Narrower**, and the cause given above is wrong: version 1 of 12 quiet tables expired after 11 to 14 s. The test no longer sees an export release version 1. A backlog of exports on the shared cluster is likely, and not traced |
+| The simulation's `run_cache_node`; `unknown_entry_version_aborts_voter` | Stricter: a node that sees a lost commit fails the run, unless a bug is planted; as strict, with versions 7 and 8 |
+| The fixture locks, and `force_admit_through_restarted_cache_node` | As strict |
+| `test_rows_that_only_the_primary_loaded_reach_the_second_copy` | The same assertions. Narrower: no client outlives the restart of both caches |
 
 `bulk_delete_repeats_the_keys_that_were_throttled` failed once under load with one object left. By inference a losing hedge of its set-up landed after the deletion, so the set-up's PUTs are no longer hedged. Nobody else has reviewed that.
