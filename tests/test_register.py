@@ -303,6 +303,39 @@ def test_registered_rows_have_the_versions_that_wrote_them(
     plain_table.write(pa.table({"id": [4], "double": [8]}), "append").delete("id = 0")
     table.post("register", {"location": plain_table.uri})
 
-    expected = [(1, 1, 3), (2, 2, 3), (4, 4, 4)]
+    expected = [(1, 3, 3), (2, 3, 3), (4, 4, 4)]
     assert list_versions(table.open_lance(2)) == [(0, 1, 1), (1, 1, 1), (2, 2, 2)]
     assert list_versions(table.open_lance()) == list_versions(plain_table.open()) == expected
+
+
+def test_registered_rows_stay_marked_as_edited_after_a_new_column(
+    table: RemoteTable, plain_table: PlainTable
+) -> None:
+    dataset = plain_table.write(pa.table({"id": [1], "text": ["a"], "other": [1]}), "create")
+    fragment, field_ids = dataset.get_fragments()[0].update_columns(
+        pa.table({"id": [1], "text": ["b"]}), left_on="id"
+    )
+    operation = lance.LanceOperation.Update(updated_fragments=[fragment], fields_modified=field_ids)
+    dataset = lance.LanceDataset.commit(dataset, operation, read_version=1)
+    dataset.add_columns({"double": "id * 2"})
+    table.post("register", {"location": plain_table.uri})
+    [row] = scan_with_lineage(table.open_lance())
+    assert (row["_row_created_at_version"], row["_row_last_updated_at_version"]) == (1, 3)
+
+
+def test_rollback_across_removed_versions_keeps_the_key_on_its_column(
+    table: RemoteTable, plain_table: PlainTable
+) -> None:
+    dataset = plain_table.write(
+        pa.table({"id": pa.array([1, 2], pa.int32()), "n": [0, 0]}), "create"
+    )
+    dataset.add_columns({"score": "id * 10"})
+    dataset.tags.create("scored", 2)
+    dataset.drop_columns(["score"])
+    dataset.alter_columns({"path": "id", "data_type": pa.int64()})
+    dataset.cleanup_old_versions(retain_versions=1, error_if_tagged_old_versions=False)
+    assert [version["version"] for version in dataset.versions()] == [2, 4]
+    table.post("register", {"location": plain_table.uri}, primary_key="id")
+    table.open_lance(2).restore()
+    with pytest.raises(ApiError, match="DuplicateKey"):
+        table.insert(pa.table({"id": [1], "n": [0], "score": [30]}))

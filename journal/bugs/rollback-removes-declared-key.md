@@ -7,7 +7,7 @@
 **Cause:** Only the registration's own version has the declaration, and a rollback took its key from the restored version.
 
 **Fix:** A rollback to a registered version without a key declares the parent's key in it, and then checks the keys, as it did for a declared one.
-The column is found by its field id if a shared file or a former name shows that the ids agree, and otherwise by its name.
+The column is found by its field id if a shared file holds that id or a former name matches, and otherwise by its name.
 A registration now records the former names that its versions show. The client loads the committed manifest.
 Declaring the key in every registered version was rejected: it would read the keys of up to 1,000 versions, and change their schemas.
 

@@ -134,7 +134,10 @@ class SharedSession:
 def _get_file_revision(path: str | None) -> tuple[int, int, int] | None:
     if path is None:
         return None
-    status = os.stat(path)
+    try:
+        status = os.stat(path)
+    except OSError:
+        return None
     return status.st_ino, status.st_mtime_ns, status.st_size
 
 

@@ -8,6 +8,7 @@ import os
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from numbers import Integral
+from pathlib import Path
 from typing import Generic, Literal, TypedDict, TypeVar
 
 import pyarrow as pa
@@ -51,9 +52,9 @@ def prepare_connect(
     url = _get_setting(None, "url") if url is None else url
     urls = url.split(",") if isinstance(url, str) else list(url)
     ca_file = ca_file or os.environ.get("PENNON_CA_FILE")
-    credentials = Credentials(
-        _get_setting(api_key, "api_key"), os.fspath(ca_file or "") or None, is_asyncio
-    )
+    # Lance reads the file again later, possibly from another working directory.
+    ca_path = str(Path(ca_file).absolute()) if ca_file else None
+    credentials = Credentials(_get_setting(api_key, "api_key"), ca_path, is_asyncio)
     if consistency not in ("linearizable", "session"):
         raise InvalidInputError(f"consistency must be linearizable or session, not {consistency!r}")
     zone = os.environ.get("PENNON_ZONE") or None if zone is None else zone

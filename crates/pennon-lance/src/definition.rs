@@ -235,6 +235,16 @@ pub(crate) fn decode_definition(definition: &TableDefinition) -> Result<pb::Mani
         .or_internal("cannot decode the table definition")
 }
 
+/// Whether the schemas of `left` and `right` are equal, apart from schema and field metadata.
+pub fn has_same_fields(left: &TableDefinition, right: &TableDefinition) -> Result<bool> {
+    let list_fields = |definition| {
+        let mut fields = decode_definition(definition)?.fields;
+        fields.iter_mut().for_each(|field| field.metadata.clear());
+        Result::Ok(fields)
+    };
+    Ok(left.schema_hash == right.schema_hash || list_fields(left)? == list_fields(right)?)
+}
+
 pub(crate) fn has_legacy_format(data_format: Option<&pb::manifest::DataStorageFormat>) -> bool {
     data_format.is_some_and(|it| it.version == ConcreteFileVersion::V1.to_manifest_string())
 }

@@ -50,7 +50,7 @@ mod zstd_values;
 
 pub use column_groups::{ColumnGroups, group_columns};
 pub use conflict_commit::{ConflictScope, UncheckedEdit, build_conflict_commit};
-pub use definition::{TableSchema, build_definition};
+pub use definition::{TableSchema, build_definition, has_same_fields};
 pub use dictionaries::DictionaryBudget;
 pub use encode::{FileEncoder, encode_file};
 pub use export::{list_manifest_files, rename_deletion_file};

@@ -3,7 +3,7 @@
 //! Each row's id is the address that it has, so every saved `_rowid` and every index entry stays
 //! valid. Lance's own migration numbers the rows again. See journal/stable-row-ids.md.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use lance_file::version::ConcreteFileVersion;
 use lance_table::{
@@ -92,6 +92,9 @@ pub(crate) fn assign_row_ids(manifest: &mut pb::Manifest, indices: &[pb::IndexMe
 
 /// Records row versions in `manifest`, which has just got its row ids. A row keeps those that it has in
 /// `parent_fragments`, and otherwise gets the manifest's version, which is never before the true one.
+///
+/// Different versions mark a row as edited, which can lock out Lance 14. A new column leaves no stale
+/// index entry, so it advances both versions of a row that has not been edited.
 pub(crate) fn assign_row_versions(
     manifest: &mut pb::Manifest,
     parent_fragments: &[pb::DataFragment],
@@ -104,7 +107,21 @@ pub(crate) fn assign_row_versions(
         let is_kept = |file: &pb::DataFile| {
             parent.is_some_and(|parent| parent.files.iter().any(|old| old.path == file.path))
         };
+        let adds_columns_only = |parent: &pb::DataFragment| {
+            let old_ids: HashSet<_> = parent.files.iter().flat_map(|old| &old.fields).collect();
+            let mut new_files = fragment.files.iter().filter(|file| !is_kept(file)).peekable();
+            new_files.peek().is_some()
+                && new_files.flat_map(|file| &file.fields).all(|id| !old_ids.contains(id))
+        };
+        let is_unedited = |parent: &pb::DataFragment| {
+            matches!(
+                (&parent.created_at_version_sequence, &parent.last_updated_at_version_sequence),
+                (Some(InlineCreatedAtVersions(created)), Some(InlineLastUpdatedAtVersions(updated)))
+                    if created == updated
+            )
+        };
         let created_at = (parent.filter(|_| fragment.files.iter().any(is_kept)))
+            .filter(|parent| !(adds_columns_only(parent) && is_unedited(parent)))
             .and_then(|parent| parent.created_at_version_sequence.clone());
         let last_updated_at = (parent.filter(|_| fragment.files.iter().all(is_kept)))
             .and_then(|parent| parent.last_updated_at_version_sequence.clone());

@@ -123,7 +123,7 @@ pub fn is_field_file_shared(left: &TableState, right: &TableState, field_id: i32
 
 /// The field ids that a data file of `state` holds: first where it also holds them in `parent`, then
 /// where it does not. An id can be in both sets.
-fn partition_stored_field_ids(
+pub(super) fn partition_stored_field_ids(
     parent: &TableState,
     state: &TableState,
 ) -> Result<(HashSet<i32>, HashSet<i32>)> {

@@ -11,9 +11,7 @@ use lance_table::{
     format::{Manifest, pb, storage_contract::validate_column_indices},
     transaction::{Operation, validate_operation},
 };
-use pennon_core::{
-    DataFile, Fragment, FragmentState, Result, TableDefinition, TableState, ensure, error,
-};
+use pennon_core::{DataFile, Fragment, FragmentState, Result, TableDefinition, ensure, error};
 use pennon_rows::MAX_TYPE_DEPTH;
 
 use super::{TableSource, fragments::FRAGMENT_CONCURRENCY};
@@ -53,14 +51,6 @@ pub(crate) fn collect_field_ids<'a>(
         field_ids.extend(decode_file_message(&file.lance_metadata)?.fields);
     }
     Ok(field_ids)
-}
-
-/// If so, their field ids agree: an overwrite, which assigns the ids again, keeps no file.
-pub(super) fn shares_data_file(old: &TableState, new: &TableState) -> bool {
-    let get_first_file_id = |state: &FragmentState| state.fragment.files.first().map(|it| it.id);
-    old.fragments.iter().any(|(id, old)| {
-        new.fragments.get(id).is_some_and(|new| get_first_file_id(old) == get_first_file_id(new))
-    })
 }
 
 /// Whether `field` of `definition` has `name`, or had it before a rename.

@@ -12,8 +12,8 @@ use prost::Message;
 
 use super::{
     TableSource,
-    change::{check_distinct_files, compute_change},
-    file_fields::{list_former_field_names, shares_data_file},
+    change::{check_distinct_files, compute_change, partition_stored_field_ids},
+    file_fields::list_former_field_names,
     fragments::{FRAGMENT_CONCURRENCY, FragmentTranslator, Trust, find_message},
     parse::ParsedManifest,
 };
@@ -137,12 +137,14 @@ impl HistoryTranslator {
         state.fragments =
             translator.translate_all(parent, &self.messages, &manifest.message.fragments).await?;
         check_distinct_files(state.fragments.values())?;
-        if parent.definition.schema_hash == state.definition.schema_hash
-            || shares_data_file(parent, &state)
+        let mut former_names = list_former_field_names(&parent.definition, &state.definition)?;
+        if !former_names.is_empty() && parent.definition.schema_hash != state.definition.schema_hash
         {
-            let former_names = list_former_field_names(&parent.definition, &state.definition)?;
-            Arc::make_mut(&mut state.definition).former_field_names = former_names;
+            // An overwrite, a rollback or a removed version may have given a field id to another column.
+            let (kept_field_ids, _) = partition_stored_field_ids(parent, &state)?;
+            former_names.retain(|(id, _)| kept_field_ids.contains(id));
         }
+        Arc::make_mut(&mut state.definition).former_field_names = former_names;
         manifest.load_transaction_file(self.source.as_ref()).await?;
         let delta = Delta {
             change: compute_change(parent, &state),

@@ -77,6 +77,10 @@ pub trait TableSource: FileSource {
     async fn get_object_size(&self, path: &str) -> Result<u64>;
     /// The state of a version that a commit rolls back to or has read. Its files must stay until the commit ends.
     async fn retain_table_state(&self, version: Version) -> Result<TableState>;
+    /// The state of the last retained version from the registration, if it follows the registered `_version`.
+    async fn find_registration_state(&self, _version: Version) -> Result<Option<TableState>> {
+        Ok(None)
+    }
     /// Called before an allocation that grows with the commit, and lasts as long as this source.
     async fn reserve_memory(&self, size_bytes: u64) -> Result<()>;
     /// Returns `size_bytes` of [`Self::reserve_memory`] early, after their allocation has been freed.
@@ -197,7 +201,7 @@ pub async fn translate_manifest(
     let mut needs_reload = match permissions.base {
         Base::Empty => manifest.keep_primary_key(parent, false)? && manifest.can_writer_reload(),
         _ if restores_registered_version
-            && rollback_key::declare_parent_key(parent, &mut base)? =>
+            && rollback_key::declare_inherited_key(parent, &mut base, source.as_ref()).await? =>
         {
             // A rollback keeps the `writer_version` of its target. Lance 14 and later set this field.
             manifest.keep_primary_key(&base, true)?

@@ -9,8 +9,8 @@ use pennon_core::{
     DataFile, ErrorKind, LeaseId, Result, TableId, TableInfo, TableState, Version, error,
     layout::{FileNamer, RESTORE_MARKER_KEY, get_incarnation_key, has_default_location},
 };
-use pennon_lance::{FileSource, TableSource, find_new_file};
-use pennon_proto::catalog::{Command, LeaseKind};
+use pennon_lance::{FileSource, TableSource, build_registered_transaction_id, find_new_file};
+use pennon_proto::catalog::{Command, LeaseKind, VersionRange};
 use pennon_store::Priority;
 
 use super::LanceCommitter;
@@ -27,6 +27,8 @@ const MAX_RECENT_UPLOAD_COUNT: usize = 16_384;
 const MAX_RESTORE_TIME_COUNT: usize = 4096;
 /// Longer than a commit can take from its check to the catalog's log.
 const ROLLBACK_LEASE_DURATION_S: u64 = 900;
+/// Exceeds the 1,000 versions of a registered history, and leaves room for older tagged ones.
+const MAX_REGISTERED_VERSION_COUNT: usize = 4096;
 
 /// The size of each recent upload through a gateway, and the Unix time at which the store confirmed it.
 pub(super) struct RecentUploads(quick_cache::sync::Cache<(TableId, String), (u64, u64)>);
@@ -200,6 +202,22 @@ impl TableSource for CommitSource {
         })?;
         *self.lease_id.lock() = Some(lease.into_lease()?);
         self.committer.tables.get_table_state(&self.table, version).await
+    }
+
+    async fn find_registration_state(&self, version: Version) -> Result<Option<TableState>> {
+        let limit = MAX_REGISTERED_VERSION_COUNT;
+        let range = VersionRange { after: Some(version), limit, is_descending: false };
+        let infos = self.committer.cluster.catalog.list_versions(self.info.id, range).await?;
+        let Some(info) = infos
+            .iter()
+            .rfind(|it| it.transaction_id == build_registered_transaction_id(it.version))
+        else {
+            return Ok(None);
+        };
+        match self.committer.tables.get_table_state(&self.table, info.version).await {
+            Err(cause) if cause.kind == ErrorKind::VersionNotFound => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     fn get_max_row_bytes(&self) -> usize {

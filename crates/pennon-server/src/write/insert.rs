@@ -64,28 +64,28 @@ impl Write<'_> {
         }
     }
 
-    /// The rows are matched to the columns of `definition` by name, so the base version must have that
-    /// schema. A write of keys needs no such check: it conflicts with every change of the schema.
+    /// The rows are matched to the columns of `definition` by name, so the base version must have those
+    /// columns. A write of keys needs no such check: it conflicts with every change of the schema.
     async fn check_base_schema(&self, definition: &TableDefinition) -> Result<()> {
         let (Some(base_version), None) = (self.options.base_version, &definition.primary_key)
         else {
             return Ok(());
         };
-        let (held_hash, winning_version) = self.table.read_history(|history| {
+        let (held_definition, winning_version) = self.table.read_history(|history| {
             let is_held = base_version >= history.get_oldest_version();
             (
-                is_held.then(|| history.get_definition(base_version).schema_hash),
+                is_held.then(|| history.get_definition(base_version).clone()),
                 history.get_head().version,
             )
         });
-        let base_hash = match held_hash {
-            Some(hash) => hash,
+        let base_definition = match held_definition {
+            Some(definition) => definition,
             None => {
                 let base = self.writer.tables.get_base_state(&self.table, base_version);
-                base.boxed().await?.definition.schema_hash
+                base.boxed().await?.definition.clone()
             }
         };
-        if base_hash == definition.schema_hash {
+        if pennon_lance::has_same_fields(&base_definition, definition)? {
             return Ok(());
         }
         Err(Error::from_conflict(

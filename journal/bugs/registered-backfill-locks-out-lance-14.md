@@ -1,0 +1,13 @@
+# A registration locked Lance 14 out of a table with a computed column
+
+**Found by:** a model testing registered tables, before a release.
+
+**Symptom:** pylance 14 could not open a registered table with a full-text index of two segments and a later `add_columns`.
+
+**Cause:** The registration gave the rows different creation and update versions, which marks an edit that may have left a stale index entry.
+
+**Fix:** A file that only adds columns advances both versions, unless they already differ. Keeping the update version was rejected: it would be too early.
+
+**Tests:** The case `registered_backfill_locks_out_lance_14`, and `test_registered_rows_stay_marked_as_edited_after_a_new_column`.
+
+**Cost:** Such rows report a creation version that is too late, so an incremental reader may repeat them. A column that was replaced in place still counts as an edit, even if no index has it.
