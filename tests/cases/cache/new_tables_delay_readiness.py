@@ -13,9 +13,9 @@ from support.harness import IS_CONTROL, finish
 from support.network import require_condition, start_cluster
 from support.vectors import BATCH_ROW_COUNT, build_rows
 
-# The disk tier gives a constant capacity of 87 MB. A table takes 38% of it: too little to be
+# The disk tier gives a constant capacity of about 87 MB. A table takes 38% of it: too little to be
 # split, too much for a node to hold three, and seven of them leave no room for a second copy.
-CACHE_CONFIG = {"memory_bytes": 160 << 20, "disk_bytes": 96 << 20, "warming_timeout_s": 40}
+CACHE_CONFIG = {"memory_bytes": 160 << 20, "disk_bytes": 103 << 20, "warming_timeout_s": 40}
 LARGE_TABLE_COUNT, ROW_COUNT = 7, 10_800
 
 
