@@ -14,3 +14,6 @@ an additional one counts only once it is built, and a request with `hamming` or 
 **Tests.** `cases/indexes/pending_index_searches_with_l2.py`, and `test_default_metric_is_that_of_a_requested_index_and_must_be_unique`.
 
 **Cost.** While an index with a new metric is pending, a default search compares all rows, and is refused above 2 GiB of vectors.
+
+**Open.** A model found that a replacement which can never be built, such as `IVF_SQ` with an invalid `num_sub_vectors`, sets the default metric until it is dropped.
+No fix was tried, for lack of time. `unbuildable_replacement_changes_metric` is an expected failure.
