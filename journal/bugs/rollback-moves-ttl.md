@@ -34,3 +34,9 @@ and `test_rollback_to_a_registered_version_keeps_time_to_live_of_the_same_column
 **Cost.** Two more lookups of table states in a rollback with a time to live, unmeasured. No format changes.
 
 **Limit.** A node of 2dfe3a81 that commits the rollback makes no such check.
+
+## The check outlasted the commit lock
+
+A model found that a rollback over 600 archived Lance commits failed beside a writer (`ttl_rollback_times_out`). The check read one delta at a time,
+each a store request, and the commit lock ended after 2 s. 2dfe3a81 has no such check. A shared data file now spares the reads, and otherwise
+64 deltas are opened at a time. Each has up to 1 MiB that is not reserved from the memory budget. A much slower store can still outlast the lock.

@@ -12,6 +12,8 @@ use super::table_source::CommitSource;
 
 /// A rollback over more Lance commits ends the time to live.
 const MAX_LOADED_DELTA_COUNT: usize = 1000;
+/// An archived delta costs a store request, and the commit lock must outlast all of them.
+const DELTA_CONCURRENCY: usize = 64;
 
 /// Lists the column of the time to live as replaced, unless `target_version` certainly has it.
 pub(super) async fn mark_replaced_ttl_column(
@@ -56,16 +58,27 @@ async fn is_column_kept(
     let mut loaded_delta_count = 0;
     while newer.version != older.version {
         let listing = list_lance_versions(source, parent, older.version, newer.version);
-        let Some(versions) = listing.await? else { return Ok(false) };
-        for version in versions.into_iter().rev() {
+        let Some(mut versions) = listing.await? else { return Ok(false) };
+        // The deltas of the last entries of `versions`.
+        let mut opened_deltas = Vec::new();
+        while let Some(&version) = versions.last() {
             if version > newer.version {
+                versions.pop();
+                opened_deltas.pop();
                 continue;
             }
             loaded_delta_count += 1;
             if loaded_delta_count > MAX_LOADED_DELTA_COUNT {
                 return Ok(false);
             }
-            let delta = tables.open_delta(parent.table_id, version).await?;
+            if opened_deltas.is_empty() {
+                let batch = &versions[versions.len().saturating_sub(DELTA_CONCURRENCY)..];
+                let requests =
+                    Vec::from_iter(batch.iter().map(|it| tables.open_delta(parent.table_id, *it)));
+                opened_deltas = futures::future::try_join_all(requests).await?;
+            }
+            versions.pop();
+            let delta = opened_deltas.pop().expect("a batch has at least one version");
             let size_bytes = delta.estimate_load_bytes() as u64;
             source.reserve_memory(size_bytes).await?;
             let Some(delta) = delta.load_delta().await? else { return Ok(false) };
