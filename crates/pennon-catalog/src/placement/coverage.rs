@@ -44,6 +44,8 @@ pub(super) struct CopyInput {
     pub missing_share: f64,
     /// Whether it became a replica without warming, because no other was reachable.
     pub is_stand_in: bool,
+    /// How often it has gone from replica to warming since it was first deficient. A complete copy has 0.
+    pub rewarm_count: u8,
 }
 
 /// By shard index. It omits complete copies.
@@ -62,6 +64,8 @@ pub(super) struct CoverageTracker {
     uncommitted_stand_ins: Vec<CopyId>,
     /// Since when each copy is behind, and whether it was warming at the last step.
     lags: BTreeMap<CopyId, (Instant, bool)>,
+    /// Each `CopyInput::rewarm_count`, and whether the copy was warming at the last step.
+    rewarm_counts: BTreeMap<CopyId, (u8, bool)>,
 }
 
 /// The margin is widest at half, where the copies of a table that is being loaded differ most.
@@ -117,6 +121,7 @@ impl CoverageTracker {
     pub fn list_suspect_tables(&mut self, metadata: &ClusterMetadata) -> BTreeSet<TableId> {
         self.stand_ins.retain(|id, _| metadata.placements.contains_key(&id.0));
         self.lags.retain(|id, _| metadata.placements.contains_key(&id.0));
+        self.rewarm_counts.retain(|id, _| metadata.placements.contains_key(&id.0));
         let has_returned = |id: &&CopyId| {
             let placement = &metadata.placements[&id.0];
             let replicas = placement.get_replicas(placement.get_shard_index(id.1));
@@ -134,6 +139,7 @@ impl CoverageTracker {
     ) -> CopyInputs {
         let stand_ins = take_entries(&mut self.stand_ins, table_id);
         let lags = take_entries(&mut self.lags, table_id);
+        let rewarm_counts = take_entries(&mut self.rewarm_counts, table_id);
         let mut copies = CopyInputs::new();
         for shard_index in 0..=placement.split_row_ids.len() as u32 {
             let first_row_id = placement.get_first_row_id(shard_index).unwrap_or_default();
@@ -156,12 +162,12 @@ impl CoverageTracker {
             for node_id in placement.iter_holders(shard_index) {
                 let (id, percent) = ((table_id, first_row_id, node_id), get_percent(node_id));
                 let stand_in_epoch = find_stand_in_epoch(node_id);
+                let is_warming = !replicas.contains(&node_id);
                 let coverage = match percent {
                     None => Coverage::Unknown,
                     Some(percent) if is_complete_copy(percent) => continue,
                     Some(percent) if !is_behind(percent, best_percent) => Coverage::Partial,
                     Some(_) => {
-                        let is_warming = !replicas.contains(&node_id);
                         // A copy that starts warming again gets the whole delay.
                         let lag = lags.get(&id).filter(|lag| lag.1 || !is_warming);
                         let since = lag.map_or(now, |lag| lag.0);
@@ -175,11 +181,18 @@ impl CoverageTracker {
                 let stand_in_epoch =
                     stand_in_epoch.filter(|_| has_unknown_replica || coverage != Coverage::Partial);
                 self.stand_ins.extend(stand_in_epoch.map(|epoch| (id, epoch)));
+                let rewarm_count = match rewarm_counts.get(&id) {
+                    Some((count, false)) if is_warming => Some(count.saturating_add(1)),
+                    Some((count, _)) => Some(*count),
+                    None => (coverage == Coverage::Deficient).then_some(0),
+                };
+                self.rewarm_counts.extend(rewarm_count.map(|count| (id, (count, is_warming))));
+                let rewarm_count = rewarm_count.unwrap_or(0);
                 let missing_share = 1.0 - f64::from(percent.unwrap_or(100)) / 100.0;
                 let is_stand_in = stand_in_epoch.is_some();
                 copies.insert(
                     (shard_index, node_id),
-                    CopyInput { coverage, missing_share, is_stand_in },
+                    CopyInput { coverage, missing_share, is_stand_in, rewarm_count },
                 );
             }
         }

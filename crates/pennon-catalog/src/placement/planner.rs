@@ -576,6 +576,7 @@ impl<'a> Planner<'a> {
                     coverage: Coverage::Partial,
                     missing_share: 1.0,
                     is_stand_in: true,
+                    rewarm_count: 0,
                 };
                 shard.replicas.push(node);
                 shard.copies.retain(|copy| copy.0 != node);

@@ -7,6 +7,11 @@ use super::{
     MAX_WARMING_SHARDS_PER_NODE, MIN_FETCHES_PER_S, NodeState, Planner, Shard,
 };
 
+/// A node may be unable to keep the pages although it reports free bytes, as after a disk failure.
+const MAX_REWARM_COUNT: u8 = 3;
+/// The lower limit for a copy that a drain waits for.
+const MAX_DRAIN_REWARM_COUNT: u8 = 1;
+
 impl Shard {
     pub(super) fn get_copy(&self, node: usize) -> CopyInput {
         self.copies.iter().find(|copy| copy.0 == node).map(|copy| copy.1).unwrap_or_default()
@@ -44,7 +49,15 @@ impl Planner<'_> {
         }
         // A drain ends although the node that has just warmed the shard cannot hold all of it.
         let is_full = |it: &usize| shard.get_missing_bytes(*it) > self.accounts[*it].free_bytes;
-        if self.nodes[node].state == NodeState::Draining && shard.promoted.iter().any(is_full) {
+        let has_failed_rewarm = |other: usize| {
+            let copy = shard.get_copy(other);
+            self.is_serving(other)
+                && copy.coverage == Coverage::Deficient
+                && copy.rewarm_count >= MAX_DRAIN_REWARM_COUNT
+        };
+        if self.nodes[node].state == NodeState::Draining
+            && (shard.promoted.iter().any(is_full) || others().any(has_failed_rewarm))
+        {
             return true;
         }
         let is_best = |other: &usize| match has_complete_copy {
@@ -84,7 +97,7 @@ impl Planner<'_> {
     /// node has no room for the missing rows it leaves, which makes room for the node's other copies.
     pub(super) fn replace_deficient_copies(&mut self, shard: &mut Shard, is_rebalancing: bool) {
         for index in 0..shard.copies.len() {
-            let (node, CopyInput { coverage, .. }) = shard.copies[index];
+            let (node, CopyInput { coverage, rewarm_count, .. }) = shard.copies[index];
             if coverage != Coverage::Deficient
                 || !(shard.replicas.contains(&node) && shard.planned.contains(&node))
                 || shard.promoted.contains(&node)
@@ -104,7 +117,8 @@ impl Planner<'_> {
             let (account, missing_bytes) =
                 (&mut self.accounts[node], shard.get_missing_bytes(node));
             if has_drain || missing_bytes <= account.free_bytes {
-                if account.warming_count < MAX_WARMING_SHARDS_PER_NODE {
+                let max_count = if has_drain { MAX_DRAIN_REWARM_COUNT } else { MAX_REWARM_COUNT };
+                if rewarm_count < max_count && account.warming_count < MAX_WARMING_SHARDS_PER_NODE {
                     account.free_bytes -= missing_bytes;
                     account.warming_count += 1;
                     shard.replicas.retain(|other| *other != node);
