@@ -29,3 +29,16 @@ fa920d09 has the reports of coverage and the one function that removes a replica
 | `many-tables` | Passed | 5.73 | 0 | 0 |
 | `rolling-restart` | Passed | 2.19 | 0 | 0 |
 | `large-table` | **Failed**: the worst 10 s had a p99 of 15.62 ms (limit 15). It stalls in seconds 9 and 10 with no fault, as 2dfe3a81 does | 7.01 | 2 | 0 |
+
+## The checkers
+
+On f786a213, beside the test suite, each of the three independent checkers ran unchanged for 120 s with seed 711, and found no violation.
+
+| Checker | Writes | Reads | Faults |
+|---|---|---|---|
+| `history_check.py` | 13,651 | 25,205 | 10 |
+| `promise_check.py` | 3,783 | 13,956 | 9 |
+| `edit_check.py` | 12,287 | 20,289 | 9 |
+
+On 00b438da a model upgraded a loaded cluster of the real 2dfe3a81 binary node by node, rolled it back, upgraded it again and finalized it, with old and new clients.
+Its 7,090 writes and 16,857 reads over 23 restarts had no violation, and the disk tiers were kept.

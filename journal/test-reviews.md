@@ -316,8 +316,12 @@ A model that wrote none of the following changes reviewed them.
 | The fixture locks, and `force_admit_through_restarted_cache_node` | As strict |
 | `test_rows_that_only_the_primary_loaded_reach_the_second_copy` | The same assertions. Narrower: no client outlives the restart of both caches |
 
-`bulk_delete_repeats_the_keys_that_were_throttled` failed once under load with one object left. By inference a losing hedge of its set-up landed after the deletion, so the set-up's PUTs are no longer hedged. Nobody else has reviewed that.
+`bulk_delete_repeats_the_keys_that_were_throttled` failed once under load with one object left. By inference a losing hedge of its set-up landed after the deletion, so the set-up's PUTs are no longer hedged. Another model found it slightly stricter.
 
 `new_tables_delay_readiness` failed in its set-up in 5 of 5 runs once small disks reported 6.5% less capacity: two tables then took over 80% of a node, which gets no more first copies.
-Its disks now have 103 MiB, not 96, which restores the capacity that it describes. It passed 8 of 8 runs with 100 to 106 MiB. No assertion changed. Nobody else has reviewed that, or
-`test_registered_rows_have_the_versions_that_wrote_them`, which now [expects the backfill's version](bugs/registered-backfill-locks-out-lance-14.md) as a creation version.
+Its disks now have 103 MiB, not 96, which restores the capacity that it describes. It passed 8 of 8 runs with 100 to 106 MiB. No assertion changed. Another model found it as strict.
+
+That model found `test_registered_rows_have_the_versions_that_wrote_them` **weaker** than its first form: it now [expects the backfill's version](bugs/registered-backfill-locks-out-lance-14.md) as a creation version.
+`registered_backfill_counts_as_insert` keeps the stricter expectation, as an expected failure.
+
+`rows_of_several_shards_come_from_one_version_in_request_order` now expects the unpinned request at the shard with the lowest row id. Another model found it as strict.
