@@ -30,6 +30,19 @@ fa920d09 has the reports of coverage and the one function that removes a replica
 | `rolling-restart` | Passed | 2.19 | 0 | 0 |
 | `large-table` | **Failed**: the worst 10 s had a p99 of 15.62 ms (limit 15). It stalls in seconds 9 and 10 with no fault, as 2dfe3a81 does | 7.01 | 2 | 0 |
 
+## The cost of all fixes
+
+e578d092 has every fix but the limit on warming a copy again. Its runs of `hubline.toml` alternated with those of 2dfe3a81, and all six passed with no failed fetch.
+
+| Commit | Fetch p99, ms | Degraded seconds | Commit p99, ms | Fetches per CPU-second |
+|---|---|---|---|---|
+| 2dfe3a81 | 9.60, 8.89, 8.83 | 0, 0, 0 | 153, 125, 124 | 13,882, 14,516, 14,897 |
+| e578d092 | 10.05, 8.77, 9.21 | 1, 0, 0 | 139, 125, 156 | 13,633, 15,371, 13,951 |
+
+The ranges overlap, so three pairs show no cost. The medians differ by 4% in both the p99 and the CPU time, against the new code. No fix was timed by itself, and neither were searches.
+
+On e578d092, one run each of `zone-loss` (p99 2.70 ms), `cold-tables` (6.37), `hot-rewrites` (3.84) and `node-replacement` (4.64) passed.
+
 ## The checkers
 
 On f786a213, beside the test suite, each of the three independent checkers ran unchanged for 120 s with seed 711, and found no violation.
